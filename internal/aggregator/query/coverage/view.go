@@ -11,20 +11,22 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// View implements layout.Doubts on one status of each shard. It reads no clock, so all nodes find the same.
+// View implements layout.Doubts on one status of each shard. It reads no clock, so all nodes find the same. It
+// is not safe for concurrent use.
 type View struct {
 	layout      *layout.Layout
 	statuses    []*Status
 	unavailable model.StoreSet
 	getGapIndex func() *gapIndex
 	hasCaveats  bool
+	flagged     sums.Bitmap // The buffer of findFlaggedStores.
 }
 
 // NewView takes statuses by shard. A store without one counts as unavailable.
 func (t *Tracker) NewView(statuses []*Status, unavailable model.StoreSet) *View {
 	return &View{
 		t.layout, statuses, unavailable, sync.OnceValue(func() *gapIndex { return t.getGapIndex(statuses) }),
-		slices.ContainsFunc(statuses, func(s *Status) bool { return s != nil && len(s.gaps.caveats) > 0 }),
+		slices.ContainsFunc(statuses, func(s *Status) bool { return s != nil && len(s.gaps.caveats) > 0 }), nil,
 	}
 }
 
@@ -46,7 +48,8 @@ func (v *View) NewFlagTest(selection *layout.Selection, flag layout.DayFlag, ran
 		return func(group int) bool {
 			store := &v.layout.StoreLayouts[selection.GroupStores[group]]
 			if shard := store.Shard; !isRead[shard] {
-				flagged[shard], isRead[shard] = v.findFlaggedStores(selection.FindShard(shard), flag, ranges), true
+				flagged[shard] = slices.Clone(v.findFlaggedStores(selection.FindShard(shard), flag, ranges))
+				isRead[shard] = true
 			}
 			return flagged[store.Shard].Contains(int(store.IndexInShard))
 		}
@@ -71,16 +74,15 @@ func (v *View) NewFlagTest(selection *layout.Selection, flag layout.DayFlag, ran
 }
 
 // findFlaggedStores returns those of stores that have flag on a day of ranges, or nil. An unavailable store has
-// layout.FlagMissing on every day, and no other flag.
+// layout.FlagMissing on every day, and no other flag. The result is valid until the next call.
 func (v *View) findFlaggedStores(
 	stores *layout.ShardSelection, flag layout.DayFlag, ranges []cell.DayRange,
 ) sums.Bitmap {
 	if !v.mayHaveFlag(flag) {
 		return nil
 	}
-	var words [16]uint64 // Most results are empty, and then need no allocation.
-	flagged, status := append(sums.Bitmap(words[:0]), stores.All...), v.statuses[stores.Code]
-	clear(flagged)
+	v.flagged = append(v.flagged[:0], make(sums.Bitmap, len(stores.All))...)
+	flagged, status := v.flagged, v.statuses[stores.Code]
 	var available sums.Bitmap
 	if status != nil {
 		available = v.layout.RemoveStores(stores, v.unavailable).All
@@ -103,7 +105,7 @@ func (v *View) findFlaggedStores(
 	if union == 0 {
 		return nil
 	}
-	return append(sums.Bitmap(nil), flagged...)
+	return flagged
 }
 
 // addShardStores adds to flagged the stores of a shard with a status that have flag on any of days.

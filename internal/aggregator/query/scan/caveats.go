@@ -27,9 +27,11 @@ type caveatIndex [][]layout.Caveat
 // SetDoubts qualifies the rows of t. It consults doubts only where a value depends on them.
 func (t *Table) SetDoubts(doubts layout.Doubts) {
 	p := t.plan
-	t.doubts, t.flagTests = doubts, map[flaggedDays]layout.FlagTest{}
-	t.testedFlags, t.presentFlags = 0, 0
-	clear(t.lastFlagLookups[:])
+	t.doubts, t.flagTests = doubts, map[bucketDays]*flagTests{}
+	t.testedFlags, t.presentFlags, t.totalFlagTests = 0, 0, nil
+	for _, bucket := range t.bucketList {
+		bucket.flagTests = nil
+	}
 	t.getReportedCaveats = sync.OnceValue(func() caveatIndex {
 		return p.indexCaveats(doubts.ListProductCaveats(&p.Scope))
 	})

@@ -1,24 +1,39 @@
 package scan
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// flaggedDays is a flag on each step-th of days.
-type flaggedDays struct {
+// bucketDays holds the days of a time bucket: each step-th of days.
+type bucketDays struct {
 	days cell.DayRange
 	step cell.Day
-	flag layout.DayFlag
 }
 
-// hasFlag reports whether a store of a row has flag, offset days before one of the row's days.
+// flagTests caches the tests of one bucketDays, by flag and index into Scope.Ranges.
+type flagTests struct {
+	bucketDays
+	tests [layout.DayFlagCount][1 + len(comparisonSuffixes)]layout.FlagTest
+	// builtRanges has a bit for each element of tests that is valid.
+	builtRanges [layout.DayFlagCount]uint8
+}
+
+// hasFlag reports whether a store of a row has flag, offset days before one of the row's days. offset is 0 or that of
+// a comparison.
 func (t *Table) hasFlag(key *rowKey, flag layout.DayFlag, offset cell.Day) bool {
 	if !t.hasFlagInScope(flag) {
 		return false
 	}
-	isFlagged := t.getFlagTest(key.bucket, flag, offset)
-	return isFlagged != nil && (key.bucket == nil || isFlagged(key.storeGroup))
+	cache, rangeIndex := t.getFlagTests(key.bucket), 1+slices.Index(t.plan.offsets, offset)
+	isFlagged := &cache.tests[flag][rangeIndex]
+	if cache.builtRanges[flag]>>rangeIndex&1 == 0 {
+		cache.builtRanges[flag] |= 1 << rangeIndex
+		*isFlagged = t.doubts.NewFlagTest(t.plan.Selection, flag, cache.listRanges(offset))
+	}
+	return *isFlagged != nil && (key.bucket == nil || (*isFlagged)(key.storeGroup))
 }
 
 // hasFlagInScope reports whether a selected store has flag in any of the query's ranges.
@@ -32,35 +47,29 @@ func (t *Table) hasFlagInScope(flag layout.DayFlag) bool {
 	return t.presentFlags>>flag&1 != 0
 }
 
-// flagLookup is the last call of getFlagTest with one flag. Consecutive rows mostly share their bucket.
-type flagLookup struct {
-	bucket *timeBucket
-	offset cell.Day
-	isSet  bool
-	test   layout.FlagTest
+// getFlagTests returns the cache of a bucket, or for nil of the total. Buckets with the same days share one.
+func (t *Table) getFlagTests(bucket *timeBucket) *flagTests {
+	cache := &t.totalFlagTests
+	if bucket != nil {
+		cache = &bucket.flagTests
+	}
+	if *cache == nil {
+		days, step := t.plan.findBucketDays(bucket)
+		key := bucketDays{days, step}
+		if *cache = t.flagTests[key]; *cache == nil {
+			*cache = &flagTests{bucketDays: key}
+			t.flagTests[key] = *cache
+		}
+	}
+	return *cache
 }
 
-func (t *Table) getFlagTest(bucket *timeBucket, flag layout.DayFlag, offset cell.Day) layout.FlagTest {
-	last := &t.lastFlagLookups[flag]
-	if last.isSet && last.bucket == bucket && last.offset == offset {
-		return last.test
+func (b bucketDays) listRanges(offset cell.Day) (ranges []cell.DayRange) {
+	days := b.days.Shift(-offset)
+	if b.step == 1 {
+		return []cell.DayRange{days}
 	}
-	days, step := t.plan.findBucketDays(bucket)
-	key := flaggedDays{days.Shift(-offset), step, flag}
-	test, found := t.flagTests[key]
-	if !found {
-		test = t.doubts.NewFlagTest(t.plan.Selection, flag, key.listRanges())
-		t.flagTests[key] = test
-	}
-	*last = flagLookup{bucket, offset, true, test}
-	return test
-}
-
-func (f flaggedDays) listRanges() (ranges []cell.DayRange) {
-	if f.step == 1 {
-		return []cell.DayRange{f.days}
-	}
-	for day := f.days.First; day <= f.days.Last; day += f.step {
+	for day := days.First; day <= days.Last; day += b.step {
 		ranges = append(ranges, cell.DayRange{First: day, Last: day})
 	}
 	return ranges

@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
@@ -13,11 +12,18 @@ const pageSize = 1 << 13
 
 var pagePool = sync.Pool{New: func() any { return new([pageSize]int64) }}
 
-// minPooledGroups is the number of store groups from which a bucket is recycled. A ranking has a group for every store,
-// although few of them have a record.
-const minPooledGroups = 1 << 8
+// minLargeBucketGroups separates two pools of buckets by their number of store groups. A ranking has a group for every
+// store, although few of them have a record.
+const minLargeBucketGroups = 1 << 8
 
-var largeBucketPool = sync.Pool{New: func() any { return new(timeBucket) }}
+var smallBucketPool, largeBucketPool sync.Pool
+
+func getBucketPool(groupCount int) *sync.Pool {
+	if groupCount >= minLargeBucketGroups {
+		return &largeBucketPool
+	}
+	return &smallBucketPool
+}
 
 // Table holds the sums of a query, or of a part of its shards, as one record for each time bucket and store group that
 // has cells. It is not safe for concurrent use.
@@ -25,22 +31,25 @@ type Table struct {
 	plan    *Plan
 	memory  *MemoryReservation
 	buckets map[timeKey]*timeBucket
-	pages   [][]int64
+	// bucketList has the values of buckets. They are mostly added in order, which makes sorting them cheap.
+	bucketList []*timeBucket
+	pages      [][]int64
 	// totals holds the results of getUnallocated, getUndated, getStoreFootfall for each side, and getPrunedRecord.
 	totals []int64
 	// SetDoubts sets doubts, and the caches of it.
 	doubts                    layout.Doubts
 	getReportedCaveats        func() caveatIndex
-	flagTests                 map[flaggedDays]layout.FlagTest
-	lastFlagLookups           [layout.DayFlagCount]flagLookup
+	flagTests                 map[bucketDays]*flagTests
+	totalFlagTests            *flagTests
 	testedFlags, presentFlags uint8
 	// splitGroups caches the shares that isSplit computes, by the caveat's kind and product.
 	splitGroups map[[2]int][]memberShare
 }
 
 type timeBucket struct {
-	key     timeKey
-	records []recordAddress // By store group.
+	key       timeKey
+	records   []recordAddress // By store group.
+	flagTests *flagTests      // See Table.getFlagTests.
 }
 
 // recordAddress holds 1 + a page index in its high 16 bits and an offset in its low 16 bits. It is 0 for no record.
@@ -86,22 +95,19 @@ func (t *Table) getBucket(key timeKey) *timeBucket {
 		const bucketOverheadBytes = 160
 		groupCount := len(t.plan.Selection.GroupStores)
 		t.memory.addBytes(bucketOverheadBytes + 4*groupCount)
-		if groupCount >= minPooledGroups {
-			bucket = largeBucketPool.Get().(*timeBucket)
-		} else {
+		if bucket, _ = getBucketPool(groupCount).Get().(*timeBucket); bucket == nil {
 			bucket = &timeBucket{}
 		}
 		bucket.key, bucket.records = key, append(bucket.records[:0], make([]recordAddress, groupCount)...)
-		t.buckets[key] = bucket
+		t.buckets[key], t.bucketList = bucket, append(t.bucketList, bucket)
 	}
 	return bucket
 }
 
 // sortBuckets returns the buckets in ascending order of key.
 func (t *Table) sortBuckets() []*timeBucket {
-	return slices.SortedFunc(maps.Values(t.buckets), func(a, b *timeBucket) int {
-		return slices.Compare(a.key[:], b.key[:])
-	})
+	slices.SortFunc(t.bucketList, func(a, b *timeBucket) int { return slices.Compare(a.key[:], b.key[:]) })
+	return t.bucketList
 }
 
 // getRecord returns a store group's accumulators, and allocates them on first use.
@@ -148,16 +154,15 @@ func (t *Table) ReleaseRecords() {
 			pagePool.Put((*[pageSize]int64)(page[:pageSize]))
 		}
 	}
-	for _, bucket := range t.buckets {
+	for _, bucket := range t.bucketList {
 		bucket.release()
 	}
-	t.pages, t.buckets = nil, nil
+	t.pages, t.buckets, t.bucketList = nil, nil, nil
 }
 
 func (b *timeBucket) release() {
-	if len(b.records) >= minPooledGroups {
-		largeBucketPool.Put(b)
-	}
+	b.flagTests = nil
+	getBucketPool(len(b.records)).Put(b)
 }
 
 // subtractRecordsFromTotals prepares the totals for a scan of all stores into the pruned record, which adds the stores
@@ -179,10 +184,10 @@ func (t *Table) Merge(other *Table) {
 	addVector(t.totals, other.totals)
 	pageOffset := recordAddress(len(t.pages) << 16)
 	t.pages = append(t.pages, other.pages...)
-	for key, source := range other.buckets {
-		target := t.buckets[key]
+	for _, source := range other.bucketList {
+		target := t.buckets[source.key]
 		if target == nil {
-			t.buckets[key], target = source, source
+			t.buckets[source.key], t.bucketList, target = source, append(t.bucketList, source), source
 		}
 		for group, address := range source.records {
 			switch {
