@@ -234,6 +234,7 @@ func (r *batchRun) runRound(ctx context.Context, x *execution) (*shardResult, er
 	if gathered.sums == nil {
 		gathered.sums = make([]jobSums, len(x.jobs))
 	}
+	x.repeatScopeStores(gathered.sums)
 	// A cancelled attempt reports its stores as unavailable, which allow_partial must not turn into an answer.
 	err := errors.Join(ctx.Err(), x.checkGathered(gathered))
 	if err == nil && x.hasUnconfirmedSelection(gathered.unavailable) {

@@ -9,19 +9,13 @@ import (
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
-// findLeftOutStores sets the stores that each job's comparisons leave out. It follows the interactive scans, which
-// have then computed most pairs in parallel.
+// findLeftOutStores sets the stores that the comparisons leave out, in the first job of each scope. It follows the
+// interactive scans, which have then computed most pairs in parallel.
 func (x *execution) findLeftOutStores(result *shardResult, jobInputs [][]scan.ShardInput) error {
 	statuses := x.revision.indexStatuses(result.statuses)
 	for jobIndex, j := range x.jobs {
 		leftOut := &result.sums[jobIndex].leftOut
-		if sameIndex := x.findSameScope(jobIndex); sameIndex >= 0 {
-			for comparison, stores := range result.sums[sameIndex].leftOut {
-				leftOut[comparison].AddAll(stores)
-			}
-			continue
-		}
-		if len(j.plan.Ranges) == 1 {
+		if len(j.plan.Ranges) == 1 || x.findSameScope(jobIndex) >= 0 {
 			continue
 		}
 		dueBefore := j.plan.FindFirstDayNotDue()
@@ -39,6 +33,16 @@ func (x *execution) findLeftOutStores(result *shardResult, jobInputs [][]scan.Sh
 func (x *execution) findSameScope(jobIndex int) int {
 	scope := &x.jobs[jobIndex].plan.Scope
 	return slices.IndexFunc(x.jobs[:jobIndex], func(other job) bool { return other.plan.HasSameScope(scope) })
+}
+
+// repeatScopeStores makes each job share the postings and left-out stores of the first job with its scope. Each set
+// takes a bit for every store of the chain, so scans, messages and merges have it only once.
+func (x *execution) repeatScopeStores(sums []jobSums) {
+	for jobIndex := range sums {
+		if sameIndex := x.findSameScope(jobIndex); sameIndex >= 0 {
+			sums[jobIndex].postings, sums[jobIndex].leftOut = sums[sameIndex].postings, sums[sameIndex].leftOut
+		}
+	}
 }
 
 func encodeLeftOutStores(leftOut []model.LeftOutStores) (messages []*querypb.LeftOutStores) {

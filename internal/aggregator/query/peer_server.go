@@ -133,6 +133,9 @@ func (x *execution) buildResponse(request *querypb.Request, result *shardResult)
 		}
 	}
 	view := x.revision.newView(x.revision.indexStatuses(result.statuses), result.unavailable)
+	if !request.OmitsRepeatedStores {
+		x.repeatScopeStores(result.sums)
+	}
 	for index, sums := range result.sums {
 		message := &querypb.Sums{PostedLateStores: sums.postings.Stores, IsPostedAcross: sums.postings.IsAcrossRangeEnd}
 		message.LeftOut = encodeLeftOutStores(sums.leftOut[:len(x.jobs[index].plan.Ranges)-1])

@@ -11,7 +11,6 @@ import (
 	"github.com/sourcegraph/conc"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
-	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
@@ -157,13 +156,11 @@ func copyAtTimes(snapshot *sums.Snapshot, chainTime, overdueThrough int64) *sums
 	return snapshot.CopyWithRetention(overdueThrough + clockMargin)
 }
 
-// findPostings sets the late postings of each job.
+// findPostings sets the late postings of the first job of each scope.
 func (x *execution) findPostings(result *shardResult) error {
 	for jobIndex, j := range x.jobs {
 		postings := &result.sums[jobIndex].postings
-		*postings = coverage.LatePostings{}
-		if sameIndex := x.findSameScope(jobIndex); sameIndex >= 0 {
-			postings.Merge(result.sums[sameIndex].postings)
+		if x.findSameScope(jobIndex) >= 0 {
 			continue
 		}
 		for _, status := range result.statuses {

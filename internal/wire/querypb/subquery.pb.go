@@ -395,8 +395,10 @@ type Request struct {
 	KnownGapFingerprints []uint64 `protobuf:"fixed64,8,rep,packed,name=known_gap_fingerprints,json=knownGapFingerprints,proto3" json:"known_gap_fingerprints,omitempty"`
 	// Always 1. A node from before protocol version 1 omits it here and in Response, and is refused.
 	PairingVersion uint32 `protobuf:"varint,9,opt,name=pairing_version,json=pairingVersion,proto3" json:"pairing_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The peer omits the late postings and the left-out stores of a Spec with the scope of an earlier one.
+	OmitsRepeatedStores bool `protobuf:"varint,10,opt,name=omits_repeated_stores,json=omitsRepeatedStores,proto3" json:"omits_repeated_stores,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -490,6 +492,13 @@ func (x *Request) GetPairingVersion() uint32 {
 		return x.PairingVersion
 	}
 	return 0
+}
+
+func (x *Request) GetOmitsRepeatedStores() bool {
+	if x != nil {
+		return x.OmitsRepeatedStores
+	}
+	return false
 }
 
 type Response struct {
@@ -1101,7 +1110,7 @@ const file_subquery_proto_rawDesc = "" +
 	"\n" +
 	"descending\x18\x03 \x01(\bR\n" +
 	"descending\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xff\x02\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xb3\x03\n" +
 	"\aRequest\x12%\n" +
 	"\x0echain_revision\x18\x01 \x01(\x04R\rchainRevision\x12-\n" +
 	"\x05specs\x18\x02 \x03(\v2\x17.storesum.query.v1.SpecR\x05specs\x12\x16\n" +
@@ -1112,7 +1121,9 @@ const file_subquery_proto_rawDesc = "" +
 	"\x0epins_snapshots\x18\x06 \x01(\bR\rpinsSnapshots\x122\n" +
 	"\x15reads_known_snapshots\x18\a \x01(\bR\x13readsKnownSnapshots\x124\n" +
 	"\x16known_gap_fingerprints\x18\b \x03(\x06R\x14knownGapFingerprints\x12'\n" +
-	"\x0fpairing_version\x18\t \x01(\rR\x0epairingVersion\"\xdc\x02\n" +
+	"\x0fpairing_version\x18\t \x01(\rR\x0epairingVersion\x122\n" +
+	"\x15omits_repeated_stores\x18\n" +
+	" \x01(\bR\x13omitsRepeatedStores\"\xdc\x02\n" +
 	"\bResponse\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.storesum.query.v1.RefusalR\arefusal\x12\x1a\n" +
 	"\bstatuses\x18\x02 \x03(\fR\bstatuses\x12-\n" +

@@ -68,6 +68,7 @@ func (t *Table) PruneRecords() {
 		for _, address := range bucket.records {
 			if address != 0 {
 				addVector(pruned, t.resolveAddress(address))
+				t.prunedCount++
 			}
 		}
 		clear(bucket.records)

@@ -36,6 +36,8 @@ type Table struct {
 	pages      [][]int64
 	// totals holds the results of getUnallocated, getUndated, getStoreFootfall for each side, and getPrunedRecord.
 	totals []int64
+	// prunedCount is the number of records that PruneRecords has left in pages.
+	prunedCount int
 	// SetDoubts sets doubts, and the caches of it.
 	doubts                    layout.Doubts
 	getReportedCaveats        func() caveatIndex

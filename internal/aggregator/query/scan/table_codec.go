@@ -18,7 +18,8 @@ var errMalformedTable = errors.New("malformed table in a sub-query response")
 func EncodeTable(t *Table) (*querypb.Table, error) {
 	message := &querypb.Table{Totals: t.totals}
 	const usualBytesPerValue = 3
-	buffer := make([]byte, 0, min(usualBytesPerValue*t.countAccumulators(), maxResponseBytes))
+	accumulatorCount := t.countAccumulators() - t.prunedCount*t.plan.recordSize
+	buffer := make([]byte, 0, min(usualBytesPerValue*accumulatorCount, maxResponseBytes))
 	for _, bucket := range t.sortBuckets() {
 		encoded, start := &querypb.TimeBucket{Key: slices.Clone(bucket.key[:])}, len(buffer) // The message outlives t.
 		for group, address := range bucket.records {
