@@ -112,12 +112,16 @@ func (t *Table) sortBuckets() []*timeBucket {
 	return t.bucketList
 }
 
-// getRecord returns a store group's accumulators, and allocates them on first use.
-func (t *Table) getRecord(bucket *timeBucket, storeGroup uint32) []int64 {
+// getAddress returns the address of a store group's record, which it allocates on first use.
+func (t *Table) getAddress(bucket *timeBucket, storeGroup uint32) recordAddress {
 	if bucket.records[storeGroup] == 0 {
 		bucket.records[storeGroup] = t.allocateRecord()
 	}
-	return t.resolveAddress(bucket.records[storeGroup])
+	return bucket.records[storeGroup]
+}
+
+func (t *Table) getRecord(bucket *timeBucket, storeGroup uint32) []int64 {
+	return t.resolveAddress(t.getAddress(bucket, storeGroup))
 }
 
 func (t *Table) resolveAddress(address recordAddress) []int64 {
