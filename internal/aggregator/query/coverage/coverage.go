@@ -122,7 +122,8 @@ func (b *coverageBuilder) coverScope() (status string, coverage model.Coverage) 
 	b.firstUnreleased, b.firstRecordedDay = never, noRecordedDay
 	whole := b.newGapScope()
 	for _, days := range b.scope.Ranges {
-		rangeScope := &gapScope{days.First, days.Last, whole.stores, whole.isWholeChain}
+		rangeScope := new(*whole)
+		rangeScope.first, rangeScope.last = days.First, days.Last
 		b.gaps.scopes = append(b.gaps.scopes, rangeScope)
 		b.hasListedStore = b.hasListedStore || b.gaps.index.hasGap(rangeScope, false)
 		b.hasClearedGap = b.hasClearedGap || b.gaps.index.hasGap(rangeScope, true)
@@ -177,12 +178,12 @@ func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status 
 	shard := &b.layout.Shards[stores.Code]
 	for _, c := range status.getCohorts().released {
 		released := b.now.getPlausibleRelease(c.value)
+		// Most cohorts are current in every zone and cannot lower firstUnreleased.
+		if released >= min(b.lastRangeEnd, max(b.lastOverdueEnd, b.firstUnreleased)) {
+			b.hasCurrentStore = b.hasCurrentStore || hasCommonStore(c.stores, stores.All)
+			continue
+		}
 		for index, part := range shard.IterateSchedules(c.stores, stores.All) {
-			// Most cohorts are current in every zone and cannot lower firstUnreleased.
-			if released >= min(b.lastRangeEnd, max(b.lastOverdueEnd, b.firstUnreleased)) {
-				b.hasCurrentStore = true
-				break
-			}
 			if unreleased, isBehind := b.findProgress(shard.Stores[index], released); isBehind {
 				b.hasListedStore = b.behind.addStores(stores, part)
 			} else {

@@ -84,10 +84,20 @@ type gapScope struct {
 	first, last  cell.Day
 	stores       model.StoreSet
 	isWholeChain bool
+	// firstCode and endCode, which is exclusive, bound stores.
+	firstCode, endCode chain.StoreCode
 }
 
 func (s *gapScope) overlapsGap(gap gapKey) bool {
 	return max(gap.first, s.first) <= min(gap.last, s.last)
+}
+
+// trimStores returns the part of codes, which ascend, from firstCode to endCode. A page of one store or district then
+// does not visit the gaps of the whole chain.
+func trimStores(codes []chain.StoreCode, firstCode, endCode chain.StoreCode) []chain.StoreCode {
+	start, _ := slices.BinarySearch(codes, firstCode)
+	count, _ := slices.BinarySearch(codes[start:], endCode)
+	return codes[start:][:count]
 }
 
 // gapCollector lists the gaps of a batch.
@@ -106,7 +116,7 @@ type gapCollector struct {
 func (x *gapIndex) hasGap(scope *gapScope, isCleared bool) bool {
 	for index := range x.groups {
 		if group := &x.groups[index]; scope.overlapsGap(group.getKey()) && group.reason.IsCleared() == isCleared &&
-			slices.ContainsFunc(group.Stores, scope.stores.Contains) {
+			slices.ContainsFunc(trimStores(group.Stores, scope.firstCode, scope.endCode), scope.stores.Contains) {
 			return true
 		}
 	}
@@ -121,16 +131,24 @@ func (b *coverageBuilder) newGapScope() *gapScope {
 			stores[index] &^= b.unavailable[index]
 		}
 	}
-	return &gapScope{b.scope.First, b.scope.Last, stores, stores.Count() == len(b.layout.StoreLayouts)}
+	firstWord := slices.IndexFunc(stores, func(word uint64) bool { return word != 0 })
+	return &gapScope{
+		b.scope.First, b.scope.Last, stores, stores.Count() == len(b.layout.StoreLayouts),
+		chain.StoreCode(64 * max(0, firstWord)), chain.StoreCode(64 * len(stores)),
+	}
 }
 
 func (b *coverageBuilder) addGapsBeforeRecording(stores *layout.ShardSelection, status *Status) {
 	shard := &b.layout.Shards[stores.Code]
 	for _, c := range status.getRecordings() {
+		isRecorded := c.value.firstDay <= b.scope.First || c.value.schedule.Class == 0
+		if isRecorded && c.value.firstDay >= b.firstRecordedDay {
+			continue
+		}
 		for index := range c.iterateSelected(stores) {
 			code, firstDay := shard.Stores[index], c.value.firstDay
 			b.firstRecordedDay = min(b.firstRecordedDay, firstDay)
-			if firstDay <= b.scope.First || c.value.schedule.Class == 0 {
+			if isRecorded {
 				break
 			}
 			// Only a clearing gives a released time to a store without a version, and its gaps then list those days.
@@ -185,7 +203,7 @@ func (c *gapCollector) listGroups(t *Tracker) (groups []GapGroup) {
 	groupCount := len(c.beforeRecording)
 	for index := range c.index.groups {
 		gap := c.index.groups[index].getKey()
-		if slices.ContainsFunc(c.scopes, func(scope *gapScope) bool { return scope.overlapsGap(gap) }) {
+		if slices.ContainsFunc(c.scopes, func(scope *gapScope) bool { return scope.overlapsGap(gap) && scope.isWholeChain }) {
 			groupCount++
 		}
 	}
@@ -210,18 +228,21 @@ func (c *gapCollector) listGroups(t *Tracker) (groups []GapGroup) {
 // listStoresInScope returns the stores of group that are in a scope whose range overlaps the gap.
 func (c *gapCollector) listStoresInScope(group *GapGroup) []chain.StoreCode {
 	sets := make([]model.StoreSet, 0, 16) // Enough to stay on the stack for most batches.
+	firstCode, endCode := chain.StoreCode(chain.MaxStores), chain.StoreCode(0)
 	for _, scope := range c.scopes {
 		switch {
 		case !scope.overlapsGap(group.getKey()):
 		case scope.isWholeChain:
 			return group.Stores
 		default:
-			sets = append(sets, scope.stores)
+			sets, firstCode, endCode = append(sets, scope.stores), min(firstCode, scope.firstCode), max(endCode, scope.endCode)
 		}
 	}
+	if len(sets) == 0 {
+		return nil
+	}
 	start := len(c.codes)
-	for index := 0; index < len(group.Stores) && len(sets) > 0; index++ {
-		code := group.Stores[index]
+	for _, code := range trimStores(group.Stores, firstCode, endCode) {
 		if slices.ContainsFunc(sets, func(set model.StoreSet) bool { return set.Contains(code) }) {
 			c.codes = append(c.codes, code)
 		}

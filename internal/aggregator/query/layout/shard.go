@@ -34,13 +34,11 @@ type Shard struct {
 func (s *Shard) IterateSchedules(stores, selected sums.Bitmap) iter.Seq2[int, sums.Bitmap] {
 	return func(yield func(int, sums.Bitmap) bool) {
 		wordCount := min(len(stores), len(selected))
-		var visited, part sums.Bitmap
+		var words [32]uint64 // Enough to stay on the stack for most shards.
+		buffer := append(sums.Bitmap(words[:0]), make(sums.Bitmap, 2*wordCount)...)
+		visited, part := buffer[:wordCount], buffer[wordCount:]
 		for first := range wordCount {
 			for word := stores[first] & selected[first]; word != 0; word &^= visited[first] {
-				if visited == nil {
-					visited = make(sums.Bitmap, 2*wordCount)
-					part = visited[wordCount:]
-				}
 				if index := 64*first + bits.TrailingZeros64(word); !visited.Contains(index) {
 					for position, same := range s.storesBySchedule[s.Schedules[index]][:wordCount] {
 						part[position] = same & stores[position] & selected[position]
