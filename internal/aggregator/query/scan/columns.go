@@ -3,7 +3,6 @@ package scan
 import (
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
@@ -127,10 +126,19 @@ type outputColumn struct {
 	bound      bound
 }
 
-func (c outputColumn) getName() string {
-	return measureNames[c.measure] + statisticSuffixes[c.statistic] + boundSuffixes[c.bound] +
-		comparisonSuffixes[c.comparison]
+const (
+	statisticCount = int(statisticShare) + 1
+	boundCount     = int(boundHigh) + 1
+	// columnCount is the number of values of outputColumn, including those that are not defined.
+	columnCount = int(measureComparedCount+1) * statisticCount * len(comparisonSuffixes) * boundCount
+)
+
+// getIndex returns a distinct number below columnCount.
+func (c outputColumn) getIndex() int {
+	return ((int(c.measure)*statisticCount+int(c.statistic))*len(comparisonSuffixes)+c.comparison)*boundCount + int(c.bound)
 }
+
+func (c outputColumn) getName() string { return columnNames[c.getIndex()] }
 
 func (c outputColumn) needsComparison() bool {
 	return c.measure == measureComparedCount || c.statistic != statisticValue && c.statistic != statisticShare
@@ -143,20 +151,25 @@ func (c outputColumn) isDefined() bool {
 	return (c.comparison == 0 || c.needsComparison()) && (c.measure.isAdditive() || c.statistic != statisticShare)
 }
 
-var getColumnsByName = sync.OnceValue(func() map[string]outputColumn {
-	columns := map[string]outputColumn{}
+// columnsByName has the defined columns, and columnNames the name of every column, by its index.
+var columnsByName, columnNames = indexColumns()
+
+func indexColumns() (columns map[string]outputColumn, names [columnCount]string) {
+	columns = map[string]outputColumn{}
 	for m := range measure(len(measureNames)) {
-		for s := range statistic(len(statisticSuffixes)) {
-			for index := range len(comparisonSuffixes) * len(boundSuffixes) {
-				column := outputColumn{m, s, index / len(boundSuffixes), bound(index % len(boundSuffixes))}
-				if column.isDefined() {
-					columns[column.getName()] = column
+		for s := range statistic(statisticCount) {
+			for index := range len(comparisonSuffixes) * boundCount {
+				c := outputColumn{m, s, index / boundCount, bound(index % boundCount)}
+				name := measureNames[m] + statisticSuffixes[s] + boundSuffixes[c.bound] + comparisonSuffixes[c.comparison]
+				names[c.getIndex()] = name
+				if c.isDefined() {
+					columns[name] = c
 				}
 			}
 		}
 	}
-	return columns
-})
+	return columns, names
+}
 
 // addInputs makes spec compute what the column needs.
 func (c outputColumn) addInputs(spec *querypb.Spec) {
@@ -182,7 +195,7 @@ var selectableMeasures = strings.Join(measureNames[:measureComparedCount], ", ")
 
 // resolveColumn returns the column that a field of a query names.
 func resolveColumn(field, name string, spec *querypb.Spec) (outputColumn, error) {
-	column, found := getColumnsByName()[strings.TrimPrefix(name, "-")]
+	column, found := columnsByName[strings.TrimPrefix(name, "-")]
 	switch {
 	case !found || name[0] == '-' && field != "order_by":
 		return column, newInvalidError("%s has the unknown column %q; use %s, or one of them with a suffix such as "+
@@ -200,16 +213,17 @@ func resolveColumns(query *model.Query, spec *querypb.Spec, output *Presentation
 	if len(query.Columns) > 0 && (len(query.Measures) > 0 || query.Bounds) {
 		return newInvalidError("columns lists all of the result's columns; remove measures and bounds")
 	}
-	output.columns = make([]outputColumn, 0, min(len(query.Columns), len(getColumnsByName())))
+	output.columns = make([]outputColumn, 0, min(len(query.Columns), len(columnsByName)))
+	var isListed [columnCount]bool
 	for _, name := range query.Columns {
 		column, err := resolveColumn("columns", name, spec)
 		if err != nil {
 			return err
 		}
-		if slices.Contains(output.columns, column) {
+		if isListed[column.getIndex()] {
 			return newInvalidError("columns lists %q twice", name)
 		}
-		output.columns = append(output.columns, column)
+		output.columns, isListed[column.getIndex()] = append(output.columns, column), true
 		spec.HasFoldedRows = spec.HasFoldedRows || column.bound != boundNone
 	}
 	spec.HasFoldedRows, spec.HasBounds = spec.HasFoldedRows || query.Bounds, spec.HasBounds || query.Bounds

@@ -24,7 +24,7 @@ func (c outputColumn) dependsOnTotal() bool {
 }
 
 func isValidTop(spec *querypb.Spec) bool {
-	column, found := getColumnsByName()[spec.Top.GetColumn()]
+	column, found := columnsByName[spec.Top.GetColumn()]
 	hasComparison := !column.needsComparison() || column.comparison < len(listOffsets(spec))
 	return spec.Top == nil ||
 		found && hasComparison && !column.dependsOnTotal() && spec.Top.Limit > 0 && spec.Top.Limit <= 2*maxListedRows
@@ -58,7 +58,7 @@ func (t *Table) PruneRecords() {
 	if len(list.rows) <= int(top.Limit) || len(list.rows) > maxListedRows {
 		return
 	}
-	kept := t.plan.selectTopRows(list.rows, list.computeOrderValues(getColumnsByName()[top.Column]))
+	kept := t.plan.selectTopRows(list.rows, list.computeOrderValues(columnsByName[top.Column]))
 	// Detaching the kept records leaves exactly the others to sum.
 	for _, r := range kept {
 		buckets[r.groups[axisTime]].records[r.groups[axisStore]] = 0

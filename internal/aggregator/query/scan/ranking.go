@@ -37,7 +37,7 @@ func (g *Group) planRanking() *ranking {
 		len(p.Spec.GroupedAttributes) > 0 || p.isHourly || len(p.productGroups) != 1 {
 		return nil
 	}
-	column := getColumnsByName()[p.Spec.Top.Column]
+	column := columnsByName[p.Spec.Top.Column]
 	r := &ranking{outputColumn: column, isDescending: p.Spec.Top.Descending}
 	for m := range accumulatedMeasureCount {
 		if column.measure.getInputs()>>m&1 != 0 {
