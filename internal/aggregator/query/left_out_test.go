@@ -7,6 +7,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/wire"
+	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // describeLeftOut lists the uncompared stores of the first comparison, and then those that are not like for like.
@@ -40,6 +41,33 @@ func TestComparisonNamesTheStoresThatItLeavesOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An older coordinator does not set OmitsRepeatedStores, and reads the sets of each query.
+func TestPeerRepeatsTheStoresOfAScopeUnlessTheRequestOmitsThem(t *testing.T) {
+	summary := buildRecordedSummary(t, afterClose)
+	summary.ReleasedThrough -= 3 * cell.SecondsPerDay
+	c := newSteadyCluster(t, summary)
+	reservation, _ := c.nodes[0].budget.AdmitRequest()
+	defer reservation.Release()
+	queries := []model.Query{*buildComparison("sales_cents_change"), *buildComparison("units_change")}
+	run, err := c.nodes[0].getCoordinator().planBatch(t.Context(), reservation, queries)
+	assertEqual(t, err, nil)
+	request := &querypb.Request{
+		ChainRevision: run.revision.Catalog.Revision, Shards: []uint32{run.revision.Catalog.Stores[1].Shard},
+		KnownFingerprints: []uint64{0}, KnownGapFingerprints: []uint64{0}, PairingVersion: pairingVersion,
+		Specs: []*querypb.Spec{run.entries[0].plan.Spec, run.entries[1].plan.Spec},
+	}
+	for omitsRepeatedStores, expected := range map[bool]string{false: "[2] [2]", true: "[2] []"} {
+		request.OmitsRepeatedStores = omitsRepeatedStores
+		response, err := c.nodes[1].answerPeer(t.Context(), request)
+		assertEqual(t, err, nil)
+		assertEqual(t, fmt.Sprint(response.Sums[0].LeftOut[0].Uncompared, response.Sums[1].LeftOut[0].Uncompared), expected)
+	}
+
+	// Each entry needs the sets, because an error of the first query removes it from the batch's union.
+	assertEqual(t, run.computeResults(t.Context()), nil)
+	assertEqual(t, fmt.Sprint(run.entries[0].leftOut[0].Uncompared, run.entries[1].leftOut[0].Uncompared), "[2] [2]")
 }
 
 func TestDayThatHasNotBegunLeavesOutNoStore(t *testing.T) {

@@ -62,7 +62,8 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (*shardRe
 	request := &querypb.Request{
 		ChainRevision: x.revision.Catalog.Revision, Shards: a.shards, KnownFingerprints: make([]uint64, len(a.shards)),
 		SkipsScan: x.skipsScan, PinsSnapshots: x.pinsSnapshots, ReadsKnownSnapshots: x.pinned != nil,
-		KnownGapFingerprints: make([]uint64, len(a.shards)), PairingVersion: pairingVersion, OmitsRepeatedStores: true,
+		KnownGapFingerprints: make([]uint64, len(a.shards)), PairingVersion: pairingVersion,
+		OmitsRepeatedStores: len(x.jobs) > 1,
 	}
 	for _, j := range x.jobs {
 		request.Specs = append(request.Specs, j.plan.Spec)

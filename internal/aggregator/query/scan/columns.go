@@ -135,7 +135,8 @@ const (
 
 // getIndex returns a distinct number below columnCount.
 func (c outputColumn) getIndex() int {
-	return ((int(c.measure)*statisticCount+int(c.statistic))*len(comparisonSuffixes)+c.comparison)*boundCount + int(c.bound)
+	index := int(c.measure)*statisticCount + int(c.statistic)
+	return (index*len(comparisonSuffixes)+c.comparison)*boundCount + int(c.bound)
 }
 
 func (c outputColumn) getName() string { return columnNames[c.getIndex()] }

@@ -56,7 +56,8 @@ func (t *Table) getFlagTests(bucket *timeBucket) *flagTests {
 	if *cache == nil {
 		days, step := t.plan.findBucketDays(bucket)
 		key := bucketDays{days, step}
-		if *cache = t.flagTests[key]; *cache == nil {
+		*cache = t.flagTests[key]
+		if *cache == nil {
 			*cache = &flagTests{bucketDays: key}
 			t.flagTests[key] = *cache
 		}

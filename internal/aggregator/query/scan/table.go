@@ -97,7 +97,8 @@ func (t *Table) getBucket(key timeKey) *timeBucket {
 		const bucketOverheadBytes = 160
 		groupCount := len(t.plan.Selection.GroupStores)
 		t.memory.addBytes(bucketOverheadBytes + 4*groupCount)
-		if bucket, _ = getBucketPool(groupCount).Get().(*timeBucket); bucket == nil {
+		bucket, _ = getBucketPool(groupCount).Get().(*timeBucket)
+		if bucket == nil {
 			bucket = &timeBucket{}
 		}
 		bucket.key, bucket.records = key, append(bucket.records[:0], make([]recordAddress, groupCount)...)
