@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -34,11 +36,16 @@ func runRollingUpgrade(f *fixture) {
 	binary := clustertest.GetBinary(f.t)
 	callsOtherRelease := map[string]bool{} // By the coordinator's binary.
 	for _, aggregator := range f.Aggregators {
-		var traffic errgroup.Group
-		traffic.Go(func() error { return f.runSteps(1) })
-		f.upgradeNode(aggregator.Node)
-		requireNoError(f.t, traffic.Wait())
-		f.tradeAndCompare(1)
+		runUnderLoad := func(procedure func() error) {
+			var traffic errgroup.Group
+			traffic.Go(func() error { return f.runSteps(1) })
+			requireNoError(f.t, errors.Join(procedure(), traffic.Wait()))
+		}
+		runUnderLoad(aggregator.Stop)
+		f.requireProgressWithout(aggregator.ID)
+		aggregator.Binary = binary
+		runUnderLoad(func() error { return aggregator.Restart(f.ctx) })
+		f.requireAgreement()
 		f.requireEqualReportsOnAllAggregators()
 		f.recordForcedSubqueries(callsOtherRelease)
 	}
@@ -75,6 +82,24 @@ func runRollingUpgrade(f *fixture) {
 	f.acceptRestore()
 	f.requireAgreement()
 	f.requireCheckedClaims()
+}
+
+// requireProgressWithout requires that sales are acked, and that every other reader answers with them, while the
+// aggregator stoppedID is down. The remaining replicas of a shard may then be of different releases.
+func (f *fixture) requireProgressWithout(stoppedID string) {
+	f.t.Helper()
+	requireNoError(f.t, f.runSteps(1))
+	for _, r := range f.readers {
+		if r.name == stoppedID {
+			continue
+		}
+		result := f.waitForAnswer(r, buildAllTimeQuery(client.DimensionStore))
+		for _, s := range f.stores {
+			if version := result.Versions[s.ID]; !s.isOffline && version < s.totals.Version {
+				f.t.Fatalf("%s answers version %d of store %s, expected %d", r.name, version, s.ID, s.totals.Version)
+			}
+		}
+	}
 }
 
 // recordForcedSubqueries marks the binary of each aggregator that needs a shard which only the other release holds.
