@@ -1,6 +1,6 @@
 # The change feed
 
-No SQL tool could use storesum, and finding one changed row took a full export. Only the chosen options were built; the others' figures are estimates.
+No SQL tool could use storesum, and finding one changed row took a full export. Only the chosen options were built; the others' figures in this table are estimates.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -15,19 +15,43 @@ No SQL tool could use storesum, and finding one changed row took a full export. 
 
 ## Speed
 
-One run of `go test ./internal/tools/bench/stormbench -run '^$' -bench Feed -stores 100 -days 3 -baskets 16700`, with every process on 4 cores that also ran tests:
+The first figures were for 100 stores and 3 days on 4 busy cores: 397,000 rows/s into PostgreSQL in 86 MB, and 2.0 s for a release. They flattered the release. Its 20 returns a store fall on the last 30 days, so with a whole correction window it sends 15 store-days a store, not 4: 132 million rows at 2,400 stores.
 
-| | PostgreSQL | Parquet |
-|---|---|---|
-| First load of 1.28 million rows | 397,000 rows/s | 1,365,000 rows/s |
-| Peak memory of the feed | 86 MB | 113 MB |
-| Bytes a row | 114 | 4.9 |
-| An hour's release | 2.0 s | 1.3 s |
-| Page p99, from 13.0 ms before | 13.5 ms | 12.2 ms |
+With `-days 31 -baskets 16700` on 3 shared cores, one run each:
+
+| PostgreSQL storage | Stores | First load, rows/s | Bytes a row | Release |
+|---|---|---|---|---|
+| A tuple for each row | 40 | 460,000 | 110 | 1.8 s |
+| A tuple of arrays for each part (chosen) | 40 | 1,004,000, on a busier machine | 49 | 1.5 s |
+| | 200 | 1,426,000 and 1,605,000 | 48 | 4.0 and 3.1 s |
+
+The server's profile was flat: index descent, COPY parsing and WAL records, all by the tuple. So fewer tuples was the only large gain on one connection. Several connections, with commits in page order, were not built: they would use more of the warehouse's cores for the same bytes, and two feeds could deadlock across the commit order.
+
+Arrays could have cost the analysts, so the view was chosen by their queries. These are ms for sales by department over 4.6 million synthetic rows, in PostgreSQL 15 with only the feed's indexes:
+
+| View | All rows | One store | One day | One category |
+|---|---|---|---|---|
+| Plain tuples | 821 | 294 | 270 | 301 |
+| `unnest` of each array in the select list | 1,005 | 509 | 502 | 513 |
+| `unnest` of all arrays in `FROM` | 1,458 | 114 | 142 | 1,302 |
+| Subscripts from `generate_series` | 649 | 41 | 67 | 244 |
+| Subscripts from `unnest(category_key) WITH ORDINALITY` (chosen) | 385 | 28 | 39 | 301 |
+
+The two obvious forms were the slowest, since they expand arrays that the query does not name. The cost that remains: a user cannot index a category, and the planner assumes 10 rows a tuple.
+
+At 200 stores a release then took, in CPU time, 0.8 s to read and encode, 0.56 s to decode, 0.26 s to hash and write, and 0.7 s in PostgreSQL. The first two are serial, because the next request needs the cursor, so they bound the release. Decoding on a third goroutine is the next step, and would hold one more page in memory.
+
+[The manual](../../docs/analysts/sql.md#speed) has the figures at 2,400 stores. In the first run there, page p99 rose from 9.58 to 11.58 ms during the load. The buffers of a page are pooled since then, because their growth was most of its garbage.
+
+Parquet, at 200 stores on the 3 shared cores: 1,257,000 rows/s, 163 MB, 4.7 bytes a row, and 11.3 s for a release.
+
+A release without a feed cannot be measured in the second round of the same cluster: that round's hour is at night and has no sales. `BenchmarkReleaseWithoutFeed` starts its own.
+
+## Tests
+
+The tests of expiry, multi-day cells, over 32 runs, an unreachable shard, scopes and replaced files found no fault. Neither did 12 seeds of random changes, 190,000 fuzzed cursors or 1.1 million fuzzed pages.
 
 ## Open
 
-- Nothing is measured at 2,400 stores. Scaled linearly, the release takes 48 s against a target of 30 s.
-- The cursor and page parsers have no fuzz test. Expiry, multi-day cells, over 32 runs, an unreachable shard and the deletion of replaced files have no test.
 - A store's first restart after an aggregator's restart jumps its version, which can resend its correction window.
 - Door counts are in no table.
