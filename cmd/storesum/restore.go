@@ -38,6 +38,9 @@ func init() {
 		command.MarkFlagRequired("from"), command.MarkFlagRequired("bundle"), command.MarkFlagRequired("data-dir")))
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *catalogPath == "" && options.SkipsRecovery {
+			return errors.New("set --catalog to the newest catalog.json that you have, such as the bundle's or the backup's")
+		}
 		if *catalogPath == "" {
 			return fmt.Errorf("set --catalog, because the backup and the bundle may lack a revocation: %w",
 				backup.ErrNotRecovered)

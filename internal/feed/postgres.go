@@ -17,6 +17,8 @@ import (
 
 const (
 	connectTimeout = 10 * time.Second
+	// invalidSchemaCode is the SQLSTATE for a search_path without a schema that the user may use.
+	invalidSchemaCode = "3F000"
 	// creationLockKey, "storesum" in ASCII, is the advisory lock under which a feed looks for its tables and creates them.
 	creationLockKey = 0x73746f726573756d
 	// beginStatement starts each transaction. The timeout frees the cursor's row if this process is paused or cut off.
@@ -64,6 +66,9 @@ func classifyError(err error) error {
 	}
 	err = fmt.Errorf("PostgreSQL: %w", err)
 	failure, isFromServer := errors.AsType[*pgconn.PgError](err)
+	if isFromServer && failure.Code == invalidSchemaCode {
+		err = fmt.Errorf("%w; create the schema of search_path, and grant this user USAGE and CREATE on it", err)
+	}
 	isInClass := func(class string) bool { return strings.HasPrefix(failure.Code, class) }
 	if isFromServer && slices.ContainsFunc([]string{"22", "23", "28", "3D", "3F", "42"}, isInClass) {
 		return permanentError{err}

@@ -109,6 +109,7 @@ func TestFeedRefusesAnotherOwnersDestination(t *testing.T) {
 
 	f.requireRows([]warehouse{postgres}, "CREATE VIEW store_days AS SELECT 'kept' AS note")
 	f.requireCommandFailure(`"store_days" already exists`, postgres.arguments...)
+	f.requireCommandFailure("create the schema of search_path", "feed", "--postgres", server.URL+"&search_path=sales")
 	f.requireRows([]warehouse{postgres}, "CREATE SCHEMA sales")
 	postgres.arguments[2] += "&search_path=sales"
 	f.catchUp(postgres)

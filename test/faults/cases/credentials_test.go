@@ -96,6 +96,8 @@ func TestRestoreKeepsRevocationsThatFollowTheBackup(t *testing.T) {
 
 	f.requireCommandFailure("set --catalog",
 		"restore", "--from", backups.path, "--bundle", first.BundleDirectory, "--data-dir", t.TempDir())
+	f.requireCommandFailure("set --catalog to the newest catalog.json",
+		"restore", "--from", backups.path, "--bundle", first.BundleDirectory, "--data-dir", t.TempDir(), "--skip-recover")
 	backups.restoreAggregators(f.Aggregators...)
 	for _, aggregator := range f.Aggregators {
 		f.requireRefusal(f.callEndpoint(aggregator.Node, token, http.MethodGet, "/v1/catalog", nil, nil),
