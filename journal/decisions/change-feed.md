@@ -41,7 +41,7 @@ The two obvious forms were the slowest, since they expand arrays that the query 
 
 At 200 stores a release then took, in CPU time, 0.8 s to read and encode, 0.56 s to decode, 0.26 s to hash and write, and 0.7 s in PostgreSQL. The first two are serial, because the next request needs the cursor, so they bound the release. Decoding on a third goroutine is the next step, and would hold one more page in memory.
 
-[The manual](../../docs/analysts/sql.md#speed) has the figures at 2,400 stores. In the first run there, page p99 rose from 9.58 to 11.58 ms during the load. The buffers of a page are pooled since then, because their growth was most of its garbage.
+[The manual](../../docs/analysts/sql.md#speed) has the figures at 2,400 stores. In the first run there, page p99 rose from 9.58 to 11.58 ms during the load. The buffers of a page are pooled since then, because by the code their growth was most of its garbage. That gain is unmeasured.
 
 Parquet, at 200 stores on the 3 shared cores: 1,257,000 rows/s, 163 MB, 4.7 bytes a row, and 11.3 s for a release.
 
@@ -53,5 +53,7 @@ The tests of expiry, multi-day cells, over 32 runs, an unreachable shard, scopes
 
 ## Open
 
+- There is only one run at 2,400 stores, on a host whose other tenants delayed it (285 s of CPU wait in 1,282 s), and none of Parquet.
+- Page p99 during that run's release was 36 ms. That includes the ingest of the release, and `BenchmarkReleaseWithoutFeed` has not run at that size. At 40 stores on shared cores it was 15.8 ms with the feed and 16.9 ms without.
 - A store's first restart after an aggregator's restart jumps its version, which can resend its correction window.
 - Door counts are in no table.
