@@ -96,18 +96,29 @@ func Run(ctx context.Context, options Options) error {
 	})
 }
 
-func (s *session) replayUntil(ctx context.Context, end time.Time, killAggregator bool) error {
-	outageStart := end.Truncate(time.Hour).Add(ReleaseDelay - (outageHours+3)*time.Hour)
-	for s.Now.Before(outageStart) {
+func (s *session) replayHistory(ctx context.Context, end time.Time) error {
+	for s.Now.Before(end) {
 		previousDay := s.Now.Day()
-		if err := s.Advance(ctx, s.Now.Add(min(historyStep, outageStart.Sub(s.Now)))); err != nil {
+		if err := s.Advance(ctx, s.Now.Add(min(historyStep, end.Sub(s.Now)))); err != nil {
 			return err
 		}
 		if s.Now.Day() != previousDay {
 			s.printProgress("  %s  %9d transactions", s.Now.Format(time.DateOnly), s.CountUploads())
 		}
 	}
+	return nil
+}
+
+func (s *session) replayUntil(ctx context.Context, end time.Time, killAggregator bool) error {
+	outageStart := end.Truncate(time.Hour).Add(ReleaseDelay - (outageHours+3)*time.Hour)
+	// The days that a takeover's refunds revise stay unverified until its day closes, which must precede the check.
+	if err := s.replayHistory(ctx, outageStart.Add(-30*time.Hour)); err != nil {
+		return err
+	}
 	if err := s.replayFailover(ctx); err != nil {
+		return err
+	}
+	if err := s.replayHistory(ctx, outageStart); err != nil {
 		return err
 	}
 	if err := s.replayOutage(ctx); err != nil {

@@ -231,7 +231,11 @@ func (p *Pair) SetClock(ctx context.Context, instant time.Time) (*Machine, error
 		return nil, err
 	}
 	for _, machine := range p.Machines {
-		if _, err := machine.Gateway.SetClock(ctx, instant); err != nil {
+		err := WaitUntil(ctx, func() error { // The gateway may be starting, or taking over.
+			_, err := machine.Gateway.SetClock(ctx, instant)
+			return err
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
