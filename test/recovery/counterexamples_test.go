@@ -36,7 +36,9 @@ func TestUnflaggedDayHasItsRefundsPaid(t *testing.T) {
 }
 
 func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
-	for _, seed := range []uint64{200445, 209012, 209884, 300306, 301464, 502459, 504176, 604872, 608219, 800032} {
+	for _, seed := range []uint64{
+		200445, 209012, 209884, 300306, 301464, 502459, 504176, 604872, 608219, 800032, 813368,
+	} {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) { checkSeed(t, seed) })
 	}
 }

@@ -19,6 +19,8 @@ type snapshot struct {
 	files   map[string][]byte
 	summary *wire.Summary
 	central central
+	// journalLength is that of runner.journal.
+	journalLength int
 }
 
 func (r *runner) pickSnapshot(random *rand.Rand) *snapshot {
@@ -87,6 +89,7 @@ func (r *runner) failDisk(s step, random *rand.Rand) (isInjected bool) {
 		if backup := r.pickSnapshot(random); backup != nil {
 			files, isInjected = backup.files, newest.GetVersion() > backup.summary.GetVersion()
 			r.affectedDays |= newDaySet(getUnixDay(backup.summary.GetReleasedThrough()), getDay(r.now)) // Its downtime.
+			r.affectedDays |= r.listSplitDays(backup.journalLength)
 		}
 	case faultLogDamage:
 		isInjected = r.damageFile(files, "log1-", random)
@@ -105,6 +108,18 @@ func (r *runner) failDisk(s step, random *rand.Rand) (isInjected bool) {
 		r.awaitsAdoption, r.replayTime, r.replaySeed = true, r.now+s.duration, s.seed
 	}
 	return isInjected
+}
+
+// listSplitDays returns the groups with transactions on both sides of journalLength. The cells then exceed the log of a
+// backup from that time, and so can hide a sale that only this disk has, as an offline clone would.
+func (r *runner) listSplitDays(journalLength int) daySet {
+	listDays := func(transactions []*transaction) (days daySet) {
+		for _, t := range transactions {
+			days |= newDaySet(getDay(t.Time), getDay(t.Time))
+		}
+		return r.latest.extendToGroups(days)
+	}
+	return listDays(r.journal[:journalLength]) & listDays(r.journal[journalLength:])
 }
 
 // listPartlyDeletedDays returns the days of which the log has some transactions and lacks others. Only the checkpoint

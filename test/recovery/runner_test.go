@@ -166,7 +166,8 @@ func (r *runner) runStep(s step, random *rand.Rand) {
 			r.reconnectTime = r.now + s.duration
 		}
 	case actionTakeSnapshot:
-		r.snapshots = append(r.snapshots, snapshot{r.disk.CopyFiles(), r.gateway.GetSummary(), r.central})
+		r.snapshots = append(r.snapshots, snapshot{r.disk.CopyFiles(), r.gateway.GetSummary(), r.central,
+			len(r.journal)})
 	default:
 		r.injectFault(s, random)
 	}
