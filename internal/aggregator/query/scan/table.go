@@ -12,18 +12,12 @@ const pageSize = 1 << 13
 
 var pagePool = sync.Pool{New: func() any { return new([pageSize]int64) }}
 
-// minLargeBucketGroups separates two pools of buckets by their number of store groups. A ranking has a group for every
-// store, although few of them have a record.
-const minLargeBucketGroups = 1 << 8
+// minPooledGroups is the number of store groups from which a bucket is recycled. A ranking has a group for every store,
+// although few of them have a record. Smaller buckets are allocated several at a time, since recycled ones would each
+// cost two cache misses.
+const minPooledGroups = 1 << 8
 
-var smallBucketPool, largeBucketPool sync.Pool
-
-func getBucketPool(groupCount int) *sync.Pool {
-	if groupCount >= minLargeBucketGroups {
-		return &largeBucketPool
-	}
-	return &smallBucketPool
-}
+var largeBucketPool = sync.Pool{New: func() any { return new(timeBucket) }}
 
 // Table holds the sums of a query, or of a part of its shards, as one record for each time bucket and store group that
 // has cells. It is not safe for concurrent use.
@@ -32,8 +26,10 @@ type Table struct {
 	memory  *MemoryReservation
 	buckets map[timeKey]*timeBucket
 	// bucketList has the values of buckets. They are mostly added in order, which makes sorting them cheap.
-	bucketList []*timeBucket
-	pages      [][]int64
+	bucketList   []*timeBucket
+	spareBuckets []timeBucket
+	spareRecords []recordAddress
+	pages        [][]int64
 	// totals holds the results of getUnallocated, getUndated, getStoreFootfall for each side, and getPrunedRecord.
 	totals []int64
 	// prunedCount is the number of records that PruneRecords has left in pages.
@@ -97,13 +93,26 @@ func (t *Table) getBucket(key timeKey) *timeBucket {
 		const bucketOverheadBytes = 160
 		groupCount := len(t.plan.Selection.GroupStores)
 		t.memory.addBytes(bucketOverheadBytes + 4*groupCount)
-		bucket, _ = getBucketPool(groupCount).Get().(*timeBucket)
-		if bucket == nil {
-			bucket = &timeBucket{}
-		}
-		bucket.key, bucket.records = key, append(bucket.records[:0], make([]recordAddress, groupCount)...)
+		bucket = t.allocateBucket(groupCount)
+		bucket.key = key
 		t.buckets[key], t.bucketList = bucket, append(t.bucketList, bucket)
 	}
+	return bucket
+}
+
+func (t *Table) allocateBucket(groupCount int) (bucket *timeBucket) {
+	if groupCount >= minPooledGroups {
+		bucket = largeBucketPool.Get().(*timeBucket)
+		bucket.records = append(bucket.records[:0], make([]recordAddress, groupCount)...)
+		return bucket
+	}
+	if len(t.spareBuckets) == 0 {
+		const maxSpareCount = 64
+		count := min(len(t.bucketList)+1, maxSpareCount)
+		t.spareBuckets, t.spareRecords = make([]timeBucket, count), make([]recordAddress, count*groupCount)
+	}
+	bucket, t.spareBuckets = &t.spareBuckets[0], t.spareBuckets[1:]
+	bucket.records, t.spareRecords = t.spareRecords[:groupCount], t.spareRecords[groupCount:]
 	return bucket
 }
 
@@ -164,12 +173,14 @@ func (t *Table) ReleaseRecords() {
 	for _, bucket := range t.bucketList {
 		bucket.release()
 	}
-	t.pages, t.buckets, t.bucketList = nil, nil, nil
+	t.pages, t.buckets, t.bucketList, t.spareBuckets = nil, nil, nil, nil
 }
 
 func (b *timeBucket) release() {
-	b.flagTests = nil
-	getBucketPool(len(b.records)).Put(b)
+	if len(b.records) >= minPooledGroups {
+		b.flagTests = nil
+		largeBucketPool.Put(b)
+	}
 }
 
 // subtractRecordsFromTotals prepares the totals for a scan of all stores into the pruned record, which adds the stores
