@@ -1,9 +1,7 @@
 package scan
 
 import (
-	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/wire/querypb"
@@ -20,15 +18,16 @@ func EncodeTable(t *Table) (*querypb.Table, error) {
 	const usualBytesPerValue = 3
 	accumulatorCount := t.countAccumulators() - t.prunedCount*t.plan.recordSize
 	buffer := make([]byte, 0, min(usualBytesPerValue*accumulatorCount, maxResponseBytes))
-	for _, bucket := range t.sortBuckets() {
-		encoded, start := &querypb.TimeBucket{Key: slices.Clone(bucket.key[:])}, len(buffer) // The message outlives t.
+	buckets := t.sortBuckets()
+	// The message outlives t. Its buckets share these arrays.
+	encodedBuckets, keys := make([]querypb.TimeBucket, len(buckets)), make([]timeKey, len(buckets))
+	groups := make([]uint32, 0, accumulatorCount/max(1, t.plan.recordSize))
+	message.Buckets = make([]*querypb.TimeBucket, len(buckets))
+	for index, bucket := range buckets {
+		firstGroup, start := len(groups), len(buffer)
 		for group, address := range bucket.records {
-			if address == 0 {
-				continue
-			}
-			encoded.StoreGroups = append(encoded.StoreGroups, uint32(group))
-			for _, value := range t.resolveAddress(address) {
-				buffer = binary.AppendVarint(buffer, value)
+			if address != 0 {
+				groups, buffer = append(groups, uint32(group)), encoding.AppendVarints(buffer, t.resolveAddress(address))
 			}
 		}
 		if len(buffer) > maxResponseBytes {
@@ -36,8 +35,9 @@ func EncodeTable(t *Table) (*querypb.Table, error) {
 				"one aggregator's part of the result is over the limit of %d MiB", maxResponseBytes>>20,
 			)
 		}
-		encoded.Records = buffer[start:]
-		message.Buckets = append(message.Buckets, encoded)
+		encoded := &encodedBuckets[index]
+		keys[index], message.Buckets[index] = bucket.key, encoded
+		encoded.Key, encoded.StoreGroups, encoded.Records = keys[index][:], groups[firstGroup:], buffer[start:]
 	}
 	return message, nil
 }
@@ -58,10 +58,7 @@ func DecodeTable(message *querypb.Table, p *Plan, memory *MemoryReservation) (*T
 			if int(group) >= len(bucket.records) {
 				return nil, errMalformedTable
 			}
-			record := t.getRecord(bucket, group)
-			for index := range record {
-				record[index] = decoder.ReadVarint()
-			}
+			decoder.ReadVarints(t.getRecord(bucket, group))
 		}
 		if !decoder.IsComplete() {
 			return nil, errMalformedTable
