@@ -15,9 +15,9 @@ type tableWriter struct {
 	plan    *Plan
 	table   *Table
 	*routes
-	// class is that of the step's stores, and records caches the record of each of its lanes.
+	// class is that of the step's stores, and records caches the record of each of its lanes, unless those are stores.
 	class   layout.StoreClass
-	records []recordAddress
+	records [][]int64
 	// dayBuckets, by day of the range, and hourBuckets cache the table's buckets.
 	dayBuckets  []*timeBucket
 	hourBuckets map[calendarDay]*[sums.SlotCount]*timeBucket
@@ -29,7 +29,10 @@ type calendarDay struct {
 }
 
 func (w *tableWriter) startStep(class layout.StoreClass) {
-	w.class, w.records = class, append(w.records[:0], make([]recordAddress, w.scanner.laneCount)...)
+	w.class = class
+	if w.scanner.step.axis != sums.ByStore {
+		w.records = append(w.records[:0], make([][]int64, w.scanner.laneCount)...)
+	}
 }
 
 // getInputs returns the measures to add from a target's column.
@@ -190,9 +193,8 @@ func (w *tableWriter) addUndated(destination comparisonOperand) {
 	offset := p.sideOffsets[destination]
 	for position := 0; position < len(w.undatedTargets) && offset >= 0; position++ {
 		target := w.undatedTargets[position]
-		columnIndex := w.scanner.columns.GetIndex(target.column)
 		for lane := range w.scanner.lanes.IterateStores {
-			index := lane*w.scanner.columns.Width + columnIndex
+			index := lane*w.scanner.columns.Width + w.scanner.columns.GetIndex(target.column)
 			switch {
 			case w.scanner.vector.IsZero(index):
 				continue
@@ -215,34 +217,33 @@ func (w *tableWriter) addPairCounts(comparison int) {
 	}
 	offset := w.plan.pairCountsOffset + comparison*w.plan.pairCountWidth
 	for lane := range w.scanner.lanes.IterateStores {
-		if w.scanner.vector.Sums[sums.KnownHours][lane] == 0 {
+		if w.scanner.vector.Sums[sums.KnownHours][lane] == 0 || w.findRecord(lane) == nil {
 			continue
 		}
-		record := w.findRecord(lane)
-		for count := 0; count < w.plan.pairCountWidth && record != nil; count++ {
-			record[offset+count] += w.scanner.vector.Sums[count][lane]
+		counts := w.findRecord(lane)[offset:][:w.plan.pairCountWidth]
+		for count := range counts {
+			counts[count] += w.scanner.vector.Sums[count][lane]
 		}
 	}
 }
 
 // findRecord returns the record of one lane of the step, or nil if the lane is not inside the filter.
 func (w *tableWriter) findRecord(lane int) []int64 {
-	step, address := &w.scanner.step, &w.records[lane]
-	switch {
-	case *address != 0:
-	case step.axis == sums.ByStore:
-		group := step.parts[0].input.Stores.FindMember(int32(lane)).Group
-		*address = w.table.getAddress(w.getDayBucket(step.days.First), group)
-	case step.isPruned:
-		return w.table.getPrunedRecord()
-	case !w.plan.isHourly:
-		*address = w.table.getAddress(w.getDayBucket(step.days.First+cell.Day(lane)), w.class.Group)
-	case w.plan.slots.Has(lane % sums.SlotCount):
-		*address = w.table.getAddress(w.getHourBucket(lane), w.class.Group)
-	default:
-		return nil
+	step := &w.scanner.step
+	if step.axis == sums.ByStore {
+		return w.table.getRecord(w.getDayBucket(step.days.First), step.parts[0].input.Stores.FindMember(int32(lane)).Group)
 	}
-	return w.table.resolveAddress(*address)
+	record := &w.records[lane]
+	switch {
+	case *record != nil:
+	case step.isPruned:
+		*record = w.table.getPrunedRecord()
+	case !w.plan.isHourly:
+		*record = w.table.getRecord(w.getDayBucket(step.days.First+cell.Day(lane)), w.class.Group)
+	case w.plan.slots.Has(lane % sums.SlotCount):
+		*record = w.table.getRecord(w.getHourBucket(lane), w.class.Group)
+	}
+	return *record
 }
 
 func (w *tableWriter) getDayBucket(day cell.Day) *timeBucket {

@@ -85,7 +85,6 @@ func (g *Group) appendClassTask(tasks []Task, whole Task, maxTaskCost time.Durat
 		}
 	}
 	if !cohorts.IsEmpty() && whole.Cost <= maxTaskCost {
-		whole.cohorts = new(cohorts)
 		return append(tasks, whole)
 	}
 	for parts := whole.parts; len(parts) > 0; parts = parts[len(whole.parts):] {

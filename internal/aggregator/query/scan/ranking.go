@@ -77,7 +77,7 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 	for index := 0; index < len(inputs) && t.ranking != nil; index++ {
 		stores := inputs[index].Stores
 		next := scanPartition{&inputs[index], layout.ClassStores{Stores: stores.All, SingleCount: len(stores.Members)}}
-		t.parts = append(slices.Grow(t.parts, len(inputs)-index), next)
+		t.parts = append(t.parts, next)
 		t.Cost += g.estimatePart(sums.ByStore, days, &next) / time.Duration(1+len(g.plans[0].offsets))
 	}
 	return t
@@ -101,12 +101,7 @@ func (s *Scanner) runRankedTask(t *Task) error {
 		return err
 	}
 	s.writers[0].table.subtractRecordsFromTotals()
-	for _, parts := range splitByView(t.parts) {
-		if err := s.runSteps(&Task{axis: sums.NoAxis, days: t.days, parts: parts, isPruned: true}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.RunTask(&Task{axis: sums.NoAxis, days: t.days, parts: t.parts, isPruned: true})
 }
 
 // scanCandidates reads all sums of the candidates that have not been read.
@@ -114,11 +109,10 @@ func (s *Scanner) scanCandidates(t *Task, f *candidateFinder) (err error) {
 	f.findCandidates(int(s.plans[0].Spec.Top.Limit), func(position, store int32) uint32 {
 		return s.plans[0].Selection.GroupRanks[t.parts[position].input.Stores.FindMember(store).Group]
 	})
-	parts := make([]scanPartition, 1)
 	for position := 0; position < len(t.parts) && err == nil; position++ {
 		if stores := f.parts[position].candidates; len(stores) > 0 {
-			parts[0] = scanPartition{t.parts[position].input, layout.ClassStores{Stores: stores, SingleCount: stores.Count()}}
-			err = s.runSteps(&Task{axis: sums.ByStore, days: t.days, parts: parts})
+			parts := []scanPartition{{t.parts[position].input, layout.ClassStores{Stores: stores, SingleCount: stores.Count()}}}
+			err = s.RunTask(&Task{axis: sums.ByStore, days: t.days, parts: parts})
 		}
 	}
 	return err

@@ -93,16 +93,21 @@ func (s *Scanner) RunTask(t *Task) error {
 	if t.ranking != nil {
 		return s.runRankedTask(t)
 	}
-	return s.runSteps(t)
+	for _, parts := range splitByView(t.parts) {
+		task := *t
+		task.parts = parts
+		if err := s.runSteps(&task); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// runSteps is RunTask without a ranking. The parts of t are in one replica group.
+// runSteps is RunTask for parts of one replica group.
 func (s *Scanner) runSteps(t *Task) error {
 	p := s.plans[0]
 	s.step, s.taskDays, s.cohorts = *t, t.days, sums.CohortSet{}
-	if t.cohorts != nil {
-		s.cohorts = *t.cohorts
-	} else if t.axis != sums.ByStore {
+	if t.axis != sums.ByStore {
 		s.cohorts = findCohorts(t.parts)
 	}
 	s.newParts = listNewParts(s.cohorts, t.parts)

@@ -13,8 +13,7 @@ const pageSize = 1 << 13
 var pagePool = sync.Pool{New: func() any { return new([pageSize]int64) }}
 
 // minPooledGroups is the number of store groups from which a bucket is recycled. A ranking has a group for every store,
-// although few of them have a record. Smaller buckets are allocated several at a time, since recycled ones would each
-// cost two cache misses.
+// although few of them have a record. Recycling a small bucket costs more in cache misses than allocating it.
 const minPooledGroups = 1 << 8
 
 var largeBucketPool = sync.Pool{New: func() any { return new(timeBucket) }}
@@ -26,10 +25,8 @@ type Table struct {
 	memory  *MemoryReservation
 	buckets map[timeKey]*timeBucket
 	// bucketList has the values of buckets. They are mostly added in order, which makes sorting them cheap.
-	bucketList   []*timeBucket
-	spareBuckets []timeBucket
-	spareRecords []recordAddress
-	pages        [][]int64
+	bucketList []*timeBucket
+	pages      [][]int64
 	// totals holds the results of getUnallocated, getUndated, getStoreFootfall for each side, and getPrunedRecord.
 	totals []int64
 	// prunedCount is the number of records that PruneRecords has left in pages.
@@ -93,26 +90,14 @@ func (t *Table) getBucket(key timeKey) *timeBucket {
 		const bucketOverheadBytes = 160
 		groupCount := len(t.plan.Selection.GroupStores)
 		t.memory.addBytes(bucketOverheadBytes + 4*groupCount)
-		bucket = t.allocateBucket(groupCount)
-		bucket.key = key
+		if groupCount >= minPooledGroups {
+			bucket = largeBucketPool.Get().(*timeBucket)
+		} else {
+			bucket = &timeBucket{}
+		}
+		bucket.key, bucket.records = key, append(bucket.records[:0], make([]recordAddress, groupCount)...)
 		t.buckets[key], t.bucketList = bucket, append(t.bucketList, bucket)
 	}
-	return bucket
-}
-
-func (t *Table) allocateBucket(groupCount int) (bucket *timeBucket) {
-	if groupCount >= minPooledGroups {
-		bucket = largeBucketPool.Get().(*timeBucket)
-		bucket.records = append(bucket.records[:0], make([]recordAddress, groupCount)...)
-		return bucket
-	}
-	if len(t.spareBuckets) == 0 {
-		const maxSpareCount = 64
-		count := min(len(t.bucketList)+1, maxSpareCount)
-		t.spareBuckets, t.spareRecords = make([]timeBucket, count), make([]recordAddress, count*groupCount)
-	}
-	bucket, t.spareBuckets = &t.spareBuckets[0], t.spareBuckets[1:]
-	bucket.records, t.spareRecords = t.spareRecords[:groupCount], t.spareRecords[groupCount:]
 	return bucket
 }
 
@@ -122,16 +107,12 @@ func (t *Table) sortBuckets() []*timeBucket {
 	return t.bucketList
 }
 
-// getAddress returns the address of a store group's record, which it allocates on first use.
-func (t *Table) getAddress(bucket *timeBucket, storeGroup uint32) recordAddress {
+// getRecord returns a store group's accumulators, and allocates them on first use.
+func (t *Table) getRecord(bucket *timeBucket, storeGroup uint32) []int64 {
 	if bucket.records[storeGroup] == 0 {
 		bucket.records[storeGroup] = t.allocateRecord()
 	}
-	return bucket.records[storeGroup]
-}
-
-func (t *Table) getRecord(bucket *timeBucket, storeGroup uint32) []int64 {
-	return t.resolveAddress(t.getAddress(bucket, storeGroup))
+	return t.resolveAddress(bucket.records[storeGroup])
 }
 
 func (t *Table) resolveAddress(address recordAddress) []int64 {
@@ -173,7 +154,7 @@ func (t *Table) ReleaseRecords() {
 	for _, bucket := range t.bucketList {
 		bucket.release()
 	}
-	t.pages, t.buckets, t.bucketList, t.spareBuckets = nil, nil, nil, nil
+	t.pages, t.buckets, t.bucketList = nil, nil, nil
 }
 
 func (b *timeBucket) release() {

@@ -32,8 +32,6 @@ type Task struct {
 	axis  sums.Axis
 	days  cell.DayRange
 	parts []scanPartition
-	// cohorts is nil, or the result of findCohorts for parts.
-	cohorts *sums.CohortSet
 	// ranking is set in the only task of a group that is scanned by key.
 	ranking *ranking
 	// isPruned means that the sums go to Table.getPrunedRecord.
