@@ -142,7 +142,7 @@ func TestNothingIsExpectedAfterAClosedDateThatWasAppliedLate(t *testing.T) {
 	f.applyChain()
 	// Only the gateway knows that the open day has no sales.
 	s.requireDay(1, "partial")
-	f.waitForStatusOutput(formatDate(1) + " to " + formatDate(1) + " unfinished")
+	f.waitForStatusOutput(formatDate(1) + " to " + formatDate(2) + " unfinished")
 	s.restartAtTillTime()
 	s.waitForStatus("on the new revision", func(status gatewayStatus) bool { return status.ChainRevision == 2 })
 	s.advanceClock(time.Hour)
@@ -159,7 +159,7 @@ func TestSalesAfterTheClosedDateKeepTheirDayOpen(t *testing.T) {
 	f.Chain.Stores[0].Closed = formatDate(0)
 	f.applyChain()
 	s.requireDay(1, "partial")
-	f.waitForStatusOutput(formatDate(1) + " to " + formatDate(1) + " unfinished")
+	f.waitForStatusOutput(formatDate(1) + " to " + formatDate(2) + " unfinished")
 }
 
 // sendLateSales uploads three sales of a day that has closed, which are too few to release.

@@ -222,7 +222,7 @@ func TestOperatorBehindATCPProxyListsNoReceipts(t *testing.T) {
 	s.Kill()
 	// The gateway process, and not the fixture, must be the first to load the copy.
 	bundlePath := f.copyDirectory(s.BundleDirectory)
-	s.ExtraArguments = append(s.ExtraArguments, "--bundlePath", bundlePath)
+	s.ExtraArguments = append(s.ExtraArguments, "--bundle", bundlePath)
 	f.requireNoError(s.Restart(f.ctx))
 	f.requireOperatorIsRemote(s)
 

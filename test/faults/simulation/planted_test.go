@@ -15,13 +15,13 @@ import (
 type plantedBug struct{ name, file, correct, faulty string }
 
 var plantedBugs = []plantedBug{
-	{"no read barrier", "barrier.go", "sh.isQuorum(covered)", "covered|1 != 0"},
-	{"ack without a quorum", "push.go", "s.shard.isQuorum(s.selectAnnouncers(head) & s.selectReady())", "true"},
-	{"no recovery at start", "recovery.go", "!isAllowed || !merged.includes(sources)", "!isAllowed && sources == 0"},
-	{"publish without a quorum", "commit.go", " || !s.shard.isQuorum(announcers)", ""},
+	{"no read barrier", "barrier.go", "sh.IsQuorum(covered)", "covered|1 != 0"},
+	{"ack without a quorum", "push.go", "s.shard.IsQuorum(s.selectAnnouncers(head) & s.selectReady())", "true"},
+	{"no recovery at start", "recovery.go", "!isAllowed || !merged.Includes(sources)", "!isAllowed && sources == 0"},
+	{"publish without a quorum", "commit.go", " || !s.shard.IsQuorum(announcers)", ""},
 	{"a push ignores a later promise", "push.go", "case promised > head.Epoch:", "case false:"},
-	{"a move needs only the old majority", "quorum.go", " && set.hasMajorityOf(t.next)", ""},
-	{"a move needs only the new majority", "quorum.go", "set.hasMajorityOf(t.current) && ", ""},
+	{"a move needs only the old majority", "quorum/quorum.go", " && set.HasMajorityOf(t.Next)", ""},
+	{"a move needs only the new majority", "quorum/quorum.go", "set.HasMajorityOf(t.Current) && ", ""},
 	{
 		"a peer's entries survive its restart", "peer.go",
 		"*s.entries[m.index] = entry{}", "if s.entries[m.index].isReady { m.unreadyCount-- }",
@@ -31,15 +31,15 @@ var plantedBugs = []plantedBug{
 		"!grant.Unanimous && grant.Epoch > 1", "false",
 	},
 	{"a claim ignores a voter that is ahead", "claim.go", " || voters&s.selectAhead() != 0", ""},
-	{"recovery needs only a majority", "recovery.go", "!merged.includes(sources)", "!sh.isQuorum(merged & sources)"},
-	{"one saved in-sync set is trusted", "exclusion_rules.go", "savers.includes(local.inSync)", "savers != 0"},
-	{"votes count an excluded replica", "exclusion_rules.go", "return set & e.inSync", "return set"},
-	{"an exclusion ends without the others' agreement", "exclusion_rules.go", "if e.isBound() {", "if e.isActive() {"},
+	{"recovery needs only a majority", "recovery.go", "!merged.Includes(sources)", "!sh.IsQuorum(merged & sources)"},
+	{"one saved in-sync set is trusted", "exclusion/exclusion.go", "savers.Includes(local.InSync)", "savers != 0"},
+	{"votes count an excluded replica", "exclusion/exclusion.go", "return set & e.InSync", "return set"},
+	{"an exclusion ends without the others' agreement", "exclusion/exclusion.go", "if e.IsBound() {", "if e.IsActive() {"},
 	{"a conflict is confirmed before it is saved", "conflict.go", "s.shard.isWriteQuorum(savers)", "true || savers != 0"},
 }
 
 var plantedQuorumBugs = []plantedBug{
-	{"votes of any incarnations count together", "quorum.go", "return member == 0 ||", "return true ||"},
+	{"votes of any incarnations count together", "quorum/quorum.go", "return member == 0 ||", "return true ||"},
 	{"a quorum of sources need not be ready", "recovery.go", "&s.selectReady()&unbound", "&unbound"},
 }
 

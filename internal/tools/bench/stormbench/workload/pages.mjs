@@ -102,6 +102,14 @@ const problemStoreIDs = Array(15).fill('id');
 for (let index = 0; index < VIEW_COUNT; index++) {
   const view = index === 0 && mix === 'pages' ? '' : drawView(catalog);
   const queries = buildQueries(resolveView(parseView(view), catalog), catalog, problemStoreIDs);
+  // The page orders shares by their amounts. The mix orders by the share, which reads every store, so that its
+  // figures stay comparable across releases.
+  for (const { name } of [LOCATIONS, PRODUCTS]) {
+    const query = queries[name];
+    if (view.match(`${name}_sort=-?share`) && query?.order_by && !query.order_by.includes('_change')) {
+      query.order_by = query.order_by.replace(/(_low|_high)?$/, '_share_bp$1');
+    }
+  }
   // The dates are only in the queries, where they are moved.
   const undatedView = applyChanges(view, { from: '', to: '' });
   console.log(JSON.stringify({ view: undatedView, queries: JSON.parse(encodeBatch(queries, catalog)).queries }));
