@@ -78,7 +78,7 @@ type Mapping struct {
 	FirstRowColumns []string `yaml:"first_row_columns"`
 
 	// Location is TimeZone, or nil.
-	Location *time.Location
+	Location *time.Location `yaml:"-"`
 }
 
 // ReadFile parses and validates the mapping file at path.

@@ -13,8 +13,8 @@ type Rule struct {
 	When map[string]string `yaml:"when"`
 	Type string            `yaml:"type"`
 
-	Conditions []Condition
-	RowType    RowType
+	Conditions []Condition `yaml:"-"`
+	RowType    RowType     `yaml:"-"`
 }
 
 type Condition struct {
