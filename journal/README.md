@@ -42,6 +42,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [The collapse of an overloaded node without spare processors](decisions/hedge-collapse.md)
 - [Long queries and extracts](decisions/long-queries-and-extracts.md)
 - [The page of one store](decisions/one-store-page.md)
+- [The CPU time of a page on an idle cluster](decisions/idle-page-cost.md)
 - [One budget per node](decisions/overload-budget.md)
 - [Major faults, shared scans and a quarter of the cores](decisions/page-cache-and-shared-scans.md)
 - [What a page costs outside the scan](decisions/page-cost-outside-the-scan.md)
