@@ -196,6 +196,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [The baseline commit](decisions/baseline.md)
 - [Design of the storm-hour benchmark](decisions/benchmark-design.md)
 - [The explore mix, and an oracle that checks every answer](decisions/explore-mix.md)
+- [Figures before group sums](decisions/figures-before-group-sums.md)
 - [Figures of the first release](decisions/first-release-figures.md)
 - [Cost of the fourth release's fixes](decisions/fourth-release-figures.md)
 - [24,000 stores on virtual machines](decisions/large-chain-on-vms.md)

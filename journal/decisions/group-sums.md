@@ -73,10 +73,40 @@ We inferred that cause from the code. The next run at that rate used the groups 
 Of 35 s of CPU in its first 2 s, the write path took 2.6, finding changes 2.0 and applying them 2.8.
 
 That run also shows the design's cost. Without a group, a scan is slower than it was before groups, since shards no longer have sums of cohorts. A node is in that state
-after a start, a new store or category, or a release of over 8 MiB, until the build ends. Letting a group take a new store or column, or leave out one shard, would remove most of that.
+after a start, a new store or category, or a release of over 8 MiB, until the build ends. The next section removes the second and third.
+
+## New stores and categories
+
+A chain of 24,000 stores opens one most days, and every node then lost its group at the same moment. The rebuild had a low priority, so the slow scans starved it.
+
+| Option | Outcome |
+|---|---|
+| Add the store to its cohorts | Not built. Cohorts are ordered by size and deduplicated, so a store can renumber them. |
+| Leave the store's shard out | Not built. The shard's sums would have to be subtracted, which is most of a rebuild. |
+| The group ignores stores past its own count, and a scan adds them from their shard | Chosen. The old group serves until the new one is built. |
+| Read a new category's column from the shards | Not built. It costs nine reads of each shard, which is what groups removed. |
+| The tables of changes grow by the new column | Chosen. A new category has no earlier cells, so it needs no encoded sums and no rebuild. Prepared sums survive it too. |
+
+In one run, `--preset large --days 100 --scenario rename --rate 4600`, changed to add a store and a category, refused none of 709 pages a second. The oracle does not know such an edit, so two seeded tests check the answers instead.
+The run's p99 was 350 ms, nearly all of it in the generator, whose cores also ran the stores. The edit took 32 s to reach them, sent 793 MB and caused 53,000 dials. We did not look into that, and did not run the old commit.
+
+A moved category or a store's new hours still discard the group. It is then built at the normal priority.
+
+## Merging changes
+
+Applying a change took three passes over a sparse table. Most releases of a storm change the same few rows, so a batch is now summed in a dense vector, and the table gets each column once.
+With `-days 40` and whole pages in the command above, on a loaded machine, one run each:
+
+| | Applying changes, CPU s |
+|---|---|
+| Before | 1.82 |
+| Merged | 1.62 |
+| And an AVX2 kernel for the dense vector, on a later commit | 1.44 |
+
+We expected a factor of four. What remains is cache misses, on the logged changes and on the tables.
 
 ## Distance to the roofline
 
 A quiet scan of cohorts takes about 1.1 ms, of which 0.36 reads the sums. In a drain it takes 2.2 ms against the goal of 0.4: 0.54 applies changes, 0.46 finds them,
 0.26 reads, 0.22 reads shards for what no cohort has, and the rest plans and fills tables. A release changes 55 columns of eight sources in about five rows each.
-At 14 ns a line that is 31 µs, against 115 now. Untried: adding a large backlog of changes to one vector before the rows, and deriving the later side of an offset that has no history.
+At 14 ns a line that is 31 µs, against 115 now. Untried: deriving the later side of an offset that has no history.

@@ -57,10 +57,38 @@ At 312 pages a second, in this order. The host's wait is the time for which the 
 
 Pacing stays: the one pair with equal waits of the host had a p99 of 93 with it and 229 without, and no worse visibility. The second also had more collections.
 
+## From 730 to 990 pages a second
+
+With group sums and all of the above, commit `f149b4ce` had a p99 of 150, 124 and 83 at 558 pages a second, and of 97, 143 and 144 at 729 (`--window 12s`). Nearly all slow pages came within the storm's first 1.5 s.
+The page path had no function over 7%, so we moved other work out of that peak. These runs have the default window and offer 992 pages a second. Those with one letter alternated.
+
+| Build | Page p99 | Refused | Visible p99 | Drain, s | Host's wait, s |
+|---|---|---|---|---|---|
+| A: `f149b4ce` | Refused | 529, 300, 263 | 1,856, 1,809, 1,858 | 5.2, 5.7, 5.0 | 11, 8, 1 |
+| A: the first five changes below, with drain times of 1.4 and 5 s | 181, 236, 103 | 0 | 1,924, 2,126, 2,108 | 4.6, 5.7, 5.1 | 3, 13, 2 |
+| B: drain times of 1.3 and 7 s (`068eaa0d`) | 110, 92, 122 | 0 | 1,943, 1,852, 1,998 | 6.4, 5.4, 6.6 | Unknown, 43, 62 |
+| B: and another load header | Refused | 477, 862, 718 | 2,244, 2,246, 2,271 | 7.0, 8.4, 8.2 | Unknown, 78, 89 |
+
+The p99 of 181 came with a generator that was 60 ms late. That of 236 came from one second, 5 s into the drain, which we take for a collection. A change's own gain is from the profiles of A, in CPU seconds of the first 2 s.
+
+| Change | Its own gain |
+|---|---|
+| Handshakes wait at a peak | 2.9 to 1.45. We had rejected this, since the server cannot tell a live store from one that was offline. It need not: a live store fails over to its standby connection. |
+| The groups' background upkeep waits at a peak | 1.5 to 0.35, with the next row |
+| [Merged changes](group-sums.md#merging-changes) | Applying changes in reads fell from 1.7 to 1.1, although reads took over the deferred work. |
+| No early scan on a busy node that is publishing | None that we could see: scans took 12.2 before and 12.4 after, for more answered pages. |
+| Recycled buckets and bitmaps; an early collection every 2 s in place of 5 | Allocation stayed at 2.5. No profile of a peak had a collection, before or after. |
+| A longer drain of the backlog | Row B against the second row, on different hosts: no slow second remained after the peak. |
+
+**The load header was a wrong guess.** The two survivors of the killed node's group used 15% more CPU than the others. `Storesum-Load` counts requests that wait for a peer, so a slow survivor makes the other nodes look busy.
+We reported three times the mean number of permit holders and waiters instead, smoothed over 40 ms. The imbalance fell to about 10%, but every run refused pages. We suppose that the later signal made the client overshoot, and did not test that.
+
+What limits the rate now is the survivors, at 3.4 to 3.7 of their 4 cores throughout the drain. A page costs the cluster about 11 ms under this load. A collection costs 0.5 CPU s, and uses every spare processor, so it stops a node's pages for over 100 ms.
+Avoiding one for the whole drain would take over 5 GiB of headroom, which we did not try. Nor did we try profile-guided optimization.
+
 ## Not built
 
 - **Peers' calls and probes on frames.** We estimate 1 ms a page. It needs its own keep-alive and backoff, and gRPC beside it for an upgrade.
-- **Deferred handshakes.** They are 0.3 cores of a node at the peak. The server cannot tell a live store without a standby connection from one that was offline.
 - **Ingest as a separate process.** The barrier's mean was 5 to 6 ms, and 16 to 33 among the slowest pages, but with 83% or more of the cores in use. Its p99 with spare cores was not measured. A process would take the gateways' connections out of the pages' collections.
 - **A cache of panels.** At the storm's peak nearly every page has new versions, and that peak sets the rate.
 - **Pushes in order of shard** was our first idea, and already existed.
