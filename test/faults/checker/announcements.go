@@ -17,6 +17,14 @@ func mayBeAnnouncement(delta *wire.Delta) bool {
 	return delta.GetSummary().GetAnnouncedThrough() != 0 && len(delta.Blocks) == 0
 }
 
+// mayRepeatLostPush reports whether delta announces a later time than earlier, with a summary that earlier allowed the
+// gateway to push. If that push ended with its connection, before the proxy, no recorded push has its digest.
+func mayRepeatLostPush(delta, earlier *wire.Delta) bool {
+	allowedThrough := earlier.GetSummary().GetAnnouncedThrough()
+	return mayBeAnnouncement(delta) && mayBeAnnouncement(earlier) &&
+		delta.Summary.RecordedThrough <= allowedThrough && allowedThrough < delta.Summary.AnnouncedThrough
+}
+
 // dependsOnAnnouncement reports whether delta only repeats the digest of an earlier push, or starts from such a push.
 func (c *connectionRecorder) dependsOnAnnouncement(delta *wire.Delta) bool {
 	if delta.GetSummary().GetAnnouncedThrough() == 0 {
@@ -28,6 +36,9 @@ func (c *connectionRecorder) dependsOnAnnouncement(delta *wire.Delta) bool {
 			continue
 		}
 		if mayBeAnnouncement(delta) && earlier.GetSummary().GetDigest() == delta.Summary.Digest {
+			return true
+		}
+		if !c.hasPushedCells && mayRepeatLostPush(delta, &earlier) {
 			return true
 		}
 		if !mayBeAnnouncement(delta) && earlier.GetSummary().GetVersion() == delta.FromVersion {

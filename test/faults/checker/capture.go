@@ -53,6 +53,7 @@ type connectionRecorder struct {
 	aggregatorID   string
 	fencedDays     *wire.DayRange // Of the outstanding request.
 	mayDiverge     bool           // The last push is a patch whose base may differ at the replica.
+	hasPushedCells bool
 	lastFragmentID uint64
 	lastPush       []byte
 	manifestDigest *uint64 // For push.BaseDigest of the next push.
@@ -144,7 +145,7 @@ func (c *connectionRecorder) decodeRequest(data []byte) *wire.Fragment {
 		if delta.FromVersion == 0 {
 			sent.BaseDigest = c.manifestDigest
 		}
-		c.lastPush, c.manifestDigest = encoded, nil
+		c.lastPush, c.manifestDigest, c.hasPushedCells = encoded, nil, c.hasPushedCells || len(delta.Blocks) > 0
 		c.pushes[c.caller.ID] = append(c.pushes[c.caller.ID], sent)
 		c.summaries[c.caller.ID] = delta.GetSummary()
 	}
