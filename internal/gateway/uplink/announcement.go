@@ -55,12 +55,11 @@ func (p *Protocol) announceDelta(delta *wire.Delta) (isReplaced bool, err error)
 		p.exposed = proto.CloneOf(delta.Summary)
 		return false, nil
 	}
-	// An aggregator refuses an outdated revision because of its cells. This version has no new one.
-	revision := delta.Summary.ChainRevision
-	delta.Summary = proto.CloneOf(cmp.Or(p.exposed, &wire.Summary{}))
-	delta.Summary.AnnouncedThrough, delta.Summary.ChainRevision = through, revision
 	if p.manifest == nil {
-		delta.Blocks = nil
+		// An aggregator refuses an outdated revision because of its cells. This version has no new one.
+		revision := delta.Summary.ChainRevision
+		delta.Summary, delta.Blocks = proto.CloneOf(cmp.Or(p.exposed, &wire.Summary{})), nil
+		delta.Summary.AnnouncedThrough, delta.Summary.ChainRevision = through, revision
 		delta.Summary.Version, err = source.ReserveVersion(delta.Summary.Digest)
 		return true, err
 	}
@@ -68,6 +67,11 @@ func (p *Protocol) announceDelta(delta *wire.Delta) (isReplaced bool, err error)
 	// replica's days, and outranks every earlier version: those days must include all that a majority has saved.
 	if !p.isReplicaCurrent {
 		return true, errReplicaMayLag
+	}
+	// They can also be ahead of the exposed version, so only the current summary has their postings, and only the
+	// announced time bounds their transactions.
+	if delta.Summary.RecordedThrough != 0 { // A successor reads 0 as the end of the last day with a cell.
+		delta.Summary.RecordedThrough = through
 	}
 	return true, p.cutDelta(delta, len(delta.Blocks))
 }

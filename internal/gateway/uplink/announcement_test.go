@@ -30,7 +30,7 @@ func (s *announcingSource) HasVersion(version, digest uint64) bool {
 
 func (s *announcingSource) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error) {
 	delta, err := s.partialSource.ReadDelta(fromVersion, manifest)
-	delta.Summary.ChainRevision = s.chainRevision
+	delta.Summary.ChainRevision, delta.Summary.RecordedThrough = s.chainRevision, s.exposedThrough
 	return delta, err
 }
 
@@ -88,6 +88,9 @@ func (r *replicaPair) answerRequest() *wire.AggregatorMessage {
 	case len(r.connected.ListCells()) < len(r.majority.ListCells()):
 		r.t.Fatalf("version %d has %d cells, and replaces version %d with %d", r.connected.Summary.Version,
 			len(r.connected.ListCells()), r.majority.Summary.GetVersion(), len(r.majority.ListCells()))
+	case r.connected.Summary.RecordedThrough < 3600*int64(len(r.connected.ListDays())):
+		r.t.Fatalf("summary %v has a recorded_through before the last of its %d days",
+			r.connected.Summary, len(r.connected.ListDays()))
 	default:
 		r.majority, r.announcedThrough = r.connected, r.connected.Summary.AnnouncedThrough
 	}
@@ -189,5 +192,22 @@ func TestRestartAfterAnAnnouncementSendsTheAnnouncedCells(t *testing.T) {
 		}
 		r.deliverReply(reply)
 	}
+	r.syncSource()
+}
+
+// A successor folds every sale after recorded_through, so it would count those of the replica's last day twice.
+func TestAnnouncementAtAReplicaAheadOfTheGrantBoundsItsCells(t *testing.T) {
+	r := newReplicaPair(t)
+	r.source.releaseDay(1)
+	r.syncSource()
+	r.source.releaseDay(2)
+	r.deliverReply(r.answerRequest()) // The announcement.
+	granted := r.majority
+	r.answerRequest() // Only one replica saves the push.
+	ahead := r.connected
+	r.majority, r.protocol = granted, NewProtocol(0, r.source, 2)
+	r.deliverReply(r.answerRequest())
+	r.connected = ahead
+	r.source.releaseDay(3)
 	r.syncSource()
 }
