@@ -395,3 +395,12 @@ An independent tester (a model) found it. A store with a till outage moved into 
 - **Fix.** It takes the list of stores from a query.
 - **Cost.** One query in each round.
 - **Test.** `cases.TestVerifyNamesTheStoresOfAnOmittedReplicaGroup`
+
+## Edit conflicts with itself
+
+**A command whose commit had no reply could fail on its own edit.**
+
+- **Found by** a rebalance to 48 aggregators on 5 cores, which blamed "another command or an automatic repair".
+- **Cause.** The next read of the record found no quorum, and returned an unconfirmed one that had the proposal. The edit then ran again over it. A new token was committed, and its secret never shown.
+- **Fix.** After a proposal over a confirmed record, the command only reads until a quorum decides it, for up to 30 s.
+- **Test.** `operator.TestEditWhoseReplyIsLostWaitsForTheQuorumToReturn`

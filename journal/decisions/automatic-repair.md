@@ -44,7 +44,9 @@ A profile of the spare at 240 stores and 200 days, on a loaded machine, gave 9.4
 | A node with only incoming shards counted as serving, so the copy had a quarter to half of its cores. | It has all of them. |
 | Each shard finished by itself. Its sums then competed with the other shards' copy, and each step re-formed the quorums. | Shards that make the same move finish in one step. The first ones therefore finish later. |
 
-**Neither change is timed**, and the refusal is not traced. Repeat the run above.
+One run with both (3e2e949f, profiled for its first 60 s) gave 161 s to the third copy, from 188, and 229 s to the sums, from at most 216. None of 8,548 requests was refused, one page took 1.2 s, and the p99 was 54 ms.
+The changes were not timed separately, other commits lie between the runs, and the earlier refusal was never traced.
+The spare used 3.1 of its 4 cores: 98 of 185 CPU s validated the copied cells, 53 were system calls, and 47 merged days.
 
 ## Fault checker with sites, slow nodes and repair
 

@@ -82,3 +82,8 @@ in-sync set does not shrink a second time.
 
 Two saved records are used only after the third replica has been silent for the timeout again. That is no safety rule, but it keeps a restore of two old backups from
 overruling a third replica that is running.
+
+## A late exclusion on overloaded cores
+
+The fault checker restarts a survivor 5 s after it silences a replica. In seed 13 at 66699cc8, on heavily overloaded cores, the survivors were prepared only after 4.9 s, and one was killed 0.1 s later, with one of five shards committed.
+The others then waited for the silent replica, which is the first limit of three replicas, and the run failed `progress`. No answer was wrong. The logs do not show whether the test write or the CPU was late. The check is unchanged.

@@ -107,3 +107,5 @@ epoch. The invariant is one *process* for each epoch, and the check now says so.
 
 **The long run.** 100,000 seeds passed with no exclusion at 2903ca3, in 117 CPU-minutes: 25.7M answers, 5.9M acks, 1.0M grants, 364,535 gateway restores, 147,490 saved exclusions and 86,401 finished moves.
 15,000 further seeds passed at 1d37bcc.
+After rule R5, at f149b4ce, `-first-seed 41000000 -seed-count 20000` passed for `TestPromisesHoldUnderFaults` (6.0M answers, 1.3M acks) and `TestPromisesHoldWithFiveReplicas` (6.7M, 1.3M), each in under 18 minutes on 4 cores.
+The narrower workloads ran only their default seeds.

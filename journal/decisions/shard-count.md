@@ -40,6 +40,8 @@ With three reads every 500 ms, the test passes in 43 s, under queries.
 
 No file or message has a 16-bit store code. Layers, overlays, exception pages and selections have 16-bit indexes within a shard, which holds at most a 48th of the chain. The limit is now 131,071.
 
-One storm was attempted, and none is recorded: `bench storm-hour --preset large --stores 100000 --offline-stores 25000 --days 8 --baskets-per-store 300 --aggregators 12 --cores 2 --rate 10`, on 32 cores.
+The first storm was not completed: `bench storm-hour --preset large --stores 100000 --offline-stores 25000 --days 8 --baskets-per-store 300 --aggregators 12 --cores 2 --rate 10`, on 32 cores.
 `init` took 52 s, and within 7 s of their start the aggregators answered a chain-wide query with every store's version. The 98,375 stores had not finished connecting and sending their first hours after 2 minutes, when I stopped the run.
 They shared 8 cores, and each aggregator needed about 16,400 of its 20,000 descriptors.
+
+With 15 aggregators that shared 20 cores, and 12 for the stores, they connected in 73 s, and [the storm](../../docs/internals/performance.md#failures) drained in 5.4 s. We did not find out whether cores or descriptors had been the limit.

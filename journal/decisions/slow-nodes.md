@@ -37,3 +37,9 @@ The drain under `throttle` got worse in this run, and better (2.30 to 1.17 s) in
 - The browser recorded the mark and reordered its list, but started with the old first address. A test with a really throttled process found that.
 - Gateways first returned to their replica after one to two minutes. That broke the test that a failover costs no further handshake, and would fall within a rolling restart. It is now 5 to 10.
 - The client's liveness probe was `/readyz`, which now waits for a quorum. It uses `/healthz`, and `/readyz` only for a node that was down.
+
+## Repeated runs
+
+At 858b181a the page p99 was 18.5, 15.1 and 17.8 ms without a fault, 16.4 and 17.6 under `throttle`, 26.7 and 16.8 under `delay`, and **517** and 24.3 under `narrow`. The time for a third run of each fault was lacking.
+So the single run above was not representative of `narrow`. The slow run's pages were not saved. A run has under 1,000 pages, so fewer than ten decide its p99.
+Those that reach the node between the jam and its mark would be enough, but that is a guess: keep `slowest_pages` when repeating it.
