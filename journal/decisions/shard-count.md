@@ -36,6 +36,20 @@ An error in step 3 or 5 gives one store's cells to another, so the simulation an
 [quorum recovery](quorum-recovery.md) did not help. Each command read the record from all aggregators at once, and each read is a Paxos round, so 48 proposers preempted each other.
 With three reads every 500 ms, the test passes in 43 s, under queries.
 
+That test sets `planned_aggregators`, so we ran a variant for default chains: 2,400 stores in 12 regions on three nodes, one real gateway in each region, then `cluster apply` with 45 more nodes and `cluster rebalance`.
+All 48 processes shared five cores of a loaded machine. Each node's answer was then compared with the gateways' totals. There was one run of each, and no query load.
+
+| Stores at the end | `planned_aggregators` | Result | Stores on a node |
+|---|---|---|---|
+| 2,400 | Not set | 26 s. **12 nodes stay empty.** | 0 or 200 |
+| 2,400 | 48 | 27 s | 134 to 167 |
+| 9,600 | Not set | 235 s. The command lost its quorum once, and was rerun. | 543 to 619 |
+| 24,000 | Not set | **Not finished** in 20 minutes and 12 runs of the command, after three single runs had failed too | |
+
+So a default chain uses 48 nodes only once it has added stores. At 24,000 the cores were saturated, each node had a tenth of one, and most commits missed the catalog's 5 s timeout. Moves advanced between the failures.
+Starvation is the likely cause, but no profile shows it, and only 48 nodes with cores of their own can tell. One of the failures was [a bug](../bugs/catalog.md#edit-conflicts-with-itself).
+The cost of 48 shards as a default was not measured again after [group sums](group-sums.md), which removed most of a page's cost for each shard. Do that before building the split.
+
 ## 100,000 stores
 
 No file or message has a 16-bit store code. Layers, overlays, exception pages and selections have 16-bit indexes within a shard, which holds at most a 48th of the chain. The limit is now 131,071.
