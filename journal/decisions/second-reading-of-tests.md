@@ -35,6 +35,11 @@ Added `t.Parallel` calls, moved paths and new cases need no verdict.
 | The checker lets an announcement diverge, and joins it only to a state with its digest. | Yes | It applies only to stores with lanes, which it did not run before. Diverged cells are still checked for privacy. |
 | A replica group's sums survive a new store. | Yes | Reads are still compared with the cells, and a moved product now pins the outdating. |
 | A store's catalog is searched for another store's quoted id. | Yes | The bare id occurred in signatures by chance. The search must now succeed in the store's own catalog. |
+| The recovery model allows a gap on days that an old disk has only in part (seed 813368). | Looser, and defensible | Cells that exceed a log can hide a sale that only that log has. It excuses every such day, so it could hide a needless gap there, but no wrong amount. |
+| The checker lets an announcement repeat a push that its proxy never saw (seed 9015). | Looser, and right | Only a push without cells, on a connection that has sent none, and within an earlier announcement's time. |
+| The checker sets a paired gateway's manual clock before its relays reach it. | Yes | A system clock would be current after a pause. The resume now includes a short partition. |
+| A copy of the checker for recorded histories lets a comparison omit a day with an unallocated replay. | Looser, and right | That is the documented rule. |
+| Two tests of a closed date expect today to be unfinished too. | Yes | It follows from withholding today, and the strings are still exact. |
 | 719cb97c trusts a silence that ends in a refused connection. | Yes | Only under `--trust-peer-silence`, whose assertion covers it. Both settings are tested. |
 | a2fabd78 copies the catalog into a pair's bundle. | Yes | It changes a message and a procedure. No test runs that step. |
 | 8af86999 keeps repairs through a header without a quorum. | Yes | It removes no check. Its bundle record was not enough, which [a later rule](outdated-placement.md) fixes. |
