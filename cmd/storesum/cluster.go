@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"runtime/debug"
+	"sync"
 
 	"github.com/spf13/cobra"
 
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/operator"
 )
 
@@ -43,12 +45,16 @@ func init() {
 	rootCommand.AddCommand(clusterCommand)
 	var chainFilePath string
 	var isRemovalConfirmed, isOverwriteConfirmed, isDryRun, isLost bool
+	readFile := sync.OnceValues(func() (*chainfile.File, error) { return chainfile.ReadFile(chainFilePath) })
 	addCommand := func(use, summary string, check cobra.PositionalArgs, procedure clusterProcedure) *cobra.Command {
 		command := addClusterCommand(use, summary, check,
 			func(ctx context.Context, o *operator.Operator, arguments []string) error {
 				o.IsRemovalConfirmed, o.IsOverwriteConfirmed = isRemovalConfirmed, isOverwriteConfirmed
+				o.ReadChainFile = func(string) (*chainfile.File, error) { return readFile() }
 				return procedure(ctx, o, arguments)
 			})
+		// A large chain file takes as long to parse as the output directory takes to open.
+		command.PreRun = func(*cobra.Command, []string) { go func() { _, _ = readFile() }() }
 		addChainFlag(command, &chainFilePath)
 		command.Flags().BoolVar(&isOverwriteConfirmed, "confirm-overwrite", false,
 			"accept a chain file that overwrites edits from another copy of the output directory")

@@ -58,7 +58,7 @@ func (o *Operator) applyFile(
 	// The file is parsed while the cluster's record is verified. Its error cancels the wait for that record.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	readFile := sync.OnceValues(func() (*chainfile.File, error) { return chainfile.ReadFile(chainFilePath) })
+	readFile := sync.OnceValues(func() (*chainfile.File, error) { return o.ReadChainFile(chainFilePath) })
 	go func() {
 		if _, err := readFile(); err != nil {
 			cancel()
@@ -100,7 +100,7 @@ func listOutdatedBundles(applied catalogfile.Content, next *chain.Catalog) []pki
 
 // PreviewChanges reports what Apply would change, and changes nothing.
 func (o *Operator) PreviewChanges(ctx context.Context, chainFilePath string) error {
-	file, fileErr := chainfile.ReadFile(chainFilePath)
+	file, fileErr := o.ReadChainFile(chainFilePath)
 	applied, err := o.directory.ReadApplied()
 	if err := cmp.Or(fileErr, err); err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // Operator runs one procedure at a time on one output directory, which it locks until Close.
@@ -24,6 +25,8 @@ type Operator struct {
 	IsOverwriteConfirmed bool
 	// Warnings receives the messages that must not mix with a command's output.
 	Warnings io.Writer
+	// ReadChainFile is chainfile.ReadFile, unless the caller has begun to parse the file before Open.
+	ReadChainFile func(path string) (*chainfile.File, error)
 
 	directory                   *bundle.Directory
 	cluster                     *cluster
@@ -40,7 +43,7 @@ func Open(outputDirectory string, output io.Writer) (*Operator, error) {
 	const pollInterval = 200 * time.Millisecond
 	return &Operator{
 		Warnings: io.Discard, directory: directory, cluster: &cluster{directory: directory}, output: output,
-		pollInterval: pollInterval, quorumTimeout: quorumTimeout,
+		pollInterval: pollInterval, quorumTimeout: quorumTimeout, ReadChainFile: chainfile.ReadFile,
 	}, nil
 }
 
