@@ -56,7 +56,7 @@ func (v *activeCatalog) listUnsignedReplicas(store chain.StoreCode) []string {
 	return nil
 }
 
-// commonUpdate is what all holders of one header lack. hello response is the encoded message that carries only it.
+// commonUpdate is what all holders of one header lack. helloResponse is the encoded message that carries only it.
 type commonUpdate struct {
 	encoded       []byte
 	helloResponse *transport.Outgoing

@@ -22,7 +22,7 @@ const (
 //
 // A business day starts at the first instant when the local clock shows its date and start hour, or later, and ends
 // where the next one starts. Days and their hours therefore partition time, also across a change of rule.
-// The methods are safe for concurrent use. They panic on a time zone that Compile or DecodeCatalog would refuse.
+// The methods are safe for concurrent use. They panic on a time zone that compiling or decoding a catalog refuses.
 type Calendar []CalendarRule
 
 // CalendarRule applies from one business date until the next rule's.

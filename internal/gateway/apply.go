@@ -7,8 +7,8 @@ import (
 	"github.com/storesum/storesum/internal/gateway/link"
 )
 
-// applyRecord adds a transaction, new or from the log, to the totals and the fold. It changes a kindCancellation that
-// comes too late to kindVoid. The summary's flags stay until the next run, because a new version would time the
+// applyRecord adds a transaction, new or from the log, to the totals and the fold. It changes a KindCancellation that
+// comes too late to KindVoid. The summary's flags stay until the next run, because a new version would time the
 // transaction.
 func (e *engine) applyRecord(r *link.Record) error {
 	sale, err := e.readSale(r)

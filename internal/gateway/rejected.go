@@ -40,7 +40,7 @@ type rejectedList struct {
 	isFileOutdated, needsSnapshot bool
 }
 
-// rejectedChanges is the payload of a kindRejections record.
+// rejectedChanges is the payload of a KindRejections record.
 type rejectedChanges struct {
 	Added    []RejectedEntry `json:"added,omitempty"`
 	Resolved []int64         `json:"resolved,omitempty"`
@@ -326,7 +326,7 @@ func (c rejectedChanges) appendTo(log *txlog.Log) bool {
 	return true
 }
 
-// replayChanges applies the payload of a kindRejections record. One that precedes the checkpoint is in the file. If
+// replayChanges applies the payload of a KindRejections record. One that precedes the checkpoint is in the file. If
 // that is lost, only its waiting voids are recovered, since the log lacks the clearings that removed other entries.
 func (l *rejectedList) replayChanges(payload []byte, precedesCheckpoint bool) error {
 	if precedesCheckpoint && l.hasFile {

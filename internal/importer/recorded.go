@@ -20,7 +20,7 @@ type recordedReceipt struct {
 	key   receipt.Key
 	time  time.Time
 	parts []receipt.PartTotal
-	// OriginalIDs has the link of each part.
+	// originalIDs has the link of each part.
 	originalIDs []string
 	// isMatched is set once an entry of the import is known to be this receipt.
 	isMatched bool
@@ -39,7 +39,7 @@ type recordedSet struct {
 	byID     map[string]*recordedReceipt
 	byMinute map[int64][]*recordedReceipt
 	byNumber map[numberDay][]*recordedReceipt
-	// HasExactNumber holds the UTC days that have a receipt number that no spreadsheet has rounded.
+	// hasExactNumber holds the UTC days that have a receipt number that no spreadsheet has rounded.
 	hasExactNumber map[cell.Day]bool
 	hasSeconds     bool
 }

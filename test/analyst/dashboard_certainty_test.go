@@ -104,7 +104,8 @@ func (p *page) waitForCount(selector string, expectedCount int) {
 	p.waitForValue(expression, fmt.Sprint("[", expectedCount, "]"))
 }
 
-// The earlier day's cell of 60.00 may belong to the compared hour. Today's hour may lack any withheld amount.
+// checkOpenDayChanges checks the changes of a day that has not closed. The earlier day's cell of 60.00 may belong to
+// the compared hour. Today's hour may lack any withheld amount.
 func checkOpenDayChanges(p *page) {
 	p.openPage("range=today&region=north&location_level=store&bounds=shown")
 	p.waitForText("#total-sales", "≥ 224.00 up to 344.00 Like for like ≈ +10.0% Total change ≈ +10.0%")

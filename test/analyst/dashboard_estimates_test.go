@@ -79,7 +79,7 @@ func checkStockOuts(p *page) {
 	p.waitForText("#product .ranked tbody tr", "Bread", "Stopped? Was 240.00")
 }
 
-// The first hour of each day has no category.
+// checkHourlyEstimate checks the estimate of the first hour of each day, which has no category.
 func checkHourlyEstimate(p *page) {
 	p.openPage("from=2027-01-09&category=milk")
 	p.click("#estimate")

@@ -76,7 +76,7 @@ func (b *Budget) PaceHandshake() {
 //
 // Ingest pauses for the first request after an idle time, which then has every core, and shards that do not change
 // during its barrier. The pause is at most twice that idle time, so ingest keeps a third of its share at any load, and
-// all of it on a node that is never idle. See journal/running-totals.md.
+// all of it on a node that is never idle.
 func (b *Budget) addInteractive() {
 	b.interactiveCount++
 	if b.interactiveCount == 1 {

@@ -75,7 +75,7 @@ func (r *reference) needsHidden() bool {
 	return r.hasBounds || r.query.Bounds || r.query.CompareDays != 0 || r.query.Filter.Category != nil
 }
 
-// FindStoreGroup returns the id of the selected group that has store, or "".
+// findStoreGroup returns the id of the selected group that has store, or "".
 func (r *reference) findStoreGroup(store *chain.Store) string {
 	for _, group := range r.cluster.catalog.StoreGroups {
 		if slices.Contains(r.query.Filter.StoreGroup, group.ID) && slices.Contains(group.Stores, store.Code) {

@@ -21,7 +21,7 @@ func (l *revisionState) newView(statuses []reportedStatus, unavailable model.Sto
 	return l.tracker.NewView(unwrapStatuses(statuses), unavailable)
 }
 
-// ComputeCoverage sets the coverage of each result, and returns the union of their store lists.
+// computeCoverage sets the coverage of each result, and returns the union of their store lists.
 func (r *batchRun) computeCoverage(now coverage.ChainTime) coverage.StoreLists {
 	answers := make([]coverage.Answer, 0, len(r.entries))
 	for _, entry := range append(r.listEntries(false), r.listEntries(true)...) {

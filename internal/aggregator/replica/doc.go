@@ -36,8 +36,8 @@
 //  2. It draws a new incarnation. A peer that sees it discards the node's earlier entries (discardReport).
 //  3. The node fetches each newer state, and adopts each higher promise, that a peer reports (startQueuedWrite).
 //  4. A store is ready once no peer has anything newer (recoverStore). That needs every peer, unless the others had
-//     excluded the missing one, and have since voted for nothing that depends on it (exclusion_rules.go). Five
-//     replicas exclude nobody, since a ready quorum of peers is enough for them (quorum.go).
+//     excluded the missing one, and have since voted for nothing that depends on it (package exclusion). Five
+//     replicas exclude nobody, since a ready quorum of peers is enough for them (package quorum).
 //
 // # Invariants
 //

@@ -13,7 +13,7 @@ import (
 // of a process, because writes stop if another replica dies during an exclusion. See journal/decisions/exclusion.md.
 const exclusionTimeout = 3 * time.Second
 
-// exclusionProgress is the state with which a shard runs the rules of exclusion_rules.go.
+// exclusionProgress is the state with which a shard runs the rules of package exclusion.
 type exclusionProgress struct {
 	exclusion.Tracker
 	// minProbeID is the first probe sent after the last change of the local phase.

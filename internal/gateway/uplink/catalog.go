@@ -44,7 +44,7 @@ func (c *connection) installCatalog(helloResponse *wire.HelloResponse) error {
 	return nil
 }
 
-// decodeCatalog returns the zero Content if hello response has no catalog.
+// decodeCatalog returns the zero Content if helloResponse has no catalog.
 func (c *Client) decodeCatalog(helloResponse *wire.HelloResponse) (content catalogfile.Content, err error) {
 	if len(helloResponse.CommonUpdate) == 0 {
 		if len(helloResponse.Catalog) > 0 {

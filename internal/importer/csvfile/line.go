@@ -19,7 +19,7 @@ import (
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
-// AddLine adds the content of the current row to its receipt.
+// addLine adds the content of the current row to its receipt.
 func (r *csvReader) addLine(current *csvReceipt) error {
 	shopper := cmp.Or(r.fields[mapping.ColumnLoyalty], r.fields[mapping.ColumnHousehold], r.fields[mapping.ColumnPayment])
 	if shopper != current.Shopper {
@@ -231,7 +231,7 @@ func (r *csvReader) parseLineTotal(quantity mapping.Decimal) (int64, error) {
 	return mapping.MultiplyRounded(price, quantity, r.DecimalCount)
 }
 
-// ParseAmount reads money, which is in minor units throughout a file that has columns.amount_cents.
+// parseAmount reads money, which is in minor units throughout a file that has columns.amount_cents.
 func (r *csvReader) parseAmount(c mapping.Column) (int64, error) {
 	amount, err := r.parseDecimal(c)
 	if err != nil {

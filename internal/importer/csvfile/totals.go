@@ -34,7 +34,7 @@ func (r *csvReader) addTotals(current *csvReceipt) error {
 	return nil
 }
 
-// GetMagnitude returns the amount in a column, or 0. Tills differ in the signs of a refund's totals.
+// getMagnitude returns the amount in a column, or 0. Tills differ in the signs of a refund's totals.
 func (t csvTotals) getMagnitude(c mapping.Column) int64 { return mapping.GetMagnitude(t[c]) }
 
 // totalInterpretation is one way in which a receipt's total follows from its subtotal.

@@ -259,7 +259,7 @@ func toCredit(amountCents int64, isVoid bool) int64 {
 	return -mapping.GetMagnitude(amountCents)
 }
 
-// AddLine gives the fields of detail their signs.
+// addLine gives the fields of detail their signs.
 func (c *posLogConverter) addLine(line receipt.TillLine, detail posLogDetail) error {
 	sign := cmp.Or(mapping.GetSign(line.AmountCents), 1)
 	c.details = append(c.details, posLogDetail{

@@ -41,7 +41,7 @@ func isUnknownReason(reasonCode string) bool {
 		!strings.Contains(reasonCode, "resume")
 }
 
-// normalizeLinks adds the links of a ControlTransaction to the header, and translates unknown reasons by mapping.Types.
+// normalizeLinks adds the links of a ControlTransaction to the header, and translates unknown reasons by Mapping.Types.
 // Types also has the types of transactions, so in a pure refund it makes a void only of a link that can be one.
 func (t *posLogTransaction) normalizeLinks(m *mapping.Mapping, decimalCount int) {
 	t.TransactionLink = append(t.TransactionLink, t.ControlLinks...)

@@ -23,7 +23,7 @@ import (
 type Entry struct {
 	ID   string
 	Time time.Time
-	// PlainTime is that of the receipt, and zero for a JSON line, whose id the importer does not derive.
+	// plainTime is that of the receipt, and zero for a JSON line, whose id the importer does not derive.
 	plainTime time.Time
 	rowSpan
 	// Parts holds the transactions. It is empty for a receipt with no item. The first RecordedPartCount are not sent.
@@ -43,7 +43,7 @@ type Entry struct {
 	ContentHash  uint64
 	IsIdentified bool
 	Tax          statedTax
-	// EarlierUnitDifferences is that of the receipt.
+	// earlierUnitDifferences is that of the receipt.
 	earlierUnitDifferences [2]int64
 }
 

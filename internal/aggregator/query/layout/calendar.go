@@ -35,7 +35,7 @@ func (c *calendarCache) reserveBytes(byteCount int64) {
 	}
 }
 
-// Calendar is a chain.Calendar that several stores share, with a cache of the days that scans have read.
+// Calendar is a calendar.Calendar that several stores share, with a cache of the days that scans have read.
 type Calendar struct {
 	Rules calendar.Calendar
 	Index int

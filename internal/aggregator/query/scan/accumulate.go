@@ -210,7 +210,7 @@ func (w *tableWriter) addUndated(destination comparisonOperand) {
 	}
 }
 
-// addPairCounts adds a vector of sums.Reader.CountPairs to the counts of one comparison.
+// addPairCounts adds a vector of sums.CountedPairs to the counts of one comparison.
 func (w *tableWriter) addPairCounts(comparison int) {
 	if comparison >= len(w.plan.pairOffsets) {
 		return

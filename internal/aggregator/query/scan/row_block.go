@@ -119,7 +119,7 @@ func isZero(values []int64) bool {
 	return true
 }
 
-// getPairCount returns a measure of sums.Reader.CountPairs for an index into pairOffsets.
+// getPairCount returns a measure of sums.CountedPairs for an index into pairOffsets.
 func (p *Plan) getPairCount(r *rowSums, offsetIndex int, count cell.Measure) int64 {
 	return r.pairCounts[offsetIndex*p.pairCountWidth+count]
 }

@@ -227,7 +227,7 @@ func (s modelState) selectVoters() (voters, others quorum.Set) {
 	return voters, others
 }
 
-// SearchStates visits every reachable state breadth first. It returns the shortest trace after which a read quorum
+// searchStates visits every reachable state breadth first. It returns the shortest trace after which a read quorum
 // misses a write that a quorum had voted for, or nil.
 func (m model) searchStates() (stateCount int, trace []string) {
 	isViolation := func(state modelState) bool {

@@ -169,7 +169,7 @@ func (s quorumState) mergeNeutralSources() quorumState {
 	return s
 }
 
-// SearchStates returns the shortest trace after which both decisions have a quorum, or nil.
+// searchStates returns the shortest trace after which both decisions have a quorum, or nil.
 func (m quorumModel) searchStates() (stateCount int, trace []string) {
 	isViolation := func(state quorumState) bool { return m.isDecided(&state, 1) && m.isDecided(&state, 0) }
 	return searchtest.SearchStates(
