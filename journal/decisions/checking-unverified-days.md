@@ -30,3 +30,15 @@ fault, with the days that must be flagged and those that may be. The flag excuse
 
 The copies rename things, with a new name each time, so a revision's content shows which edits it has. Moves of a category cannot show that: one that returns to a
 copy's last applied department looks unchanged to the three-way comparison.
+
+## Runs of earlier commits
+
+These had no sites, slow nodes or repair. Each local command took 4 to 7 minutes on 8 shared cores. The causes above are fixed. After seed 911, two runs of the test failed from [another bug](../bugs/voids.md#refund-move-from-a-day-without-cells), which is fixed too.
+The run on virtual machines is of an earlier release, and had neither the additions to the workload nor central restores.
+
+| Command | Faults | Answers checked | Violations | Undecided cells |
+|---|---|---|---|---|
+| `local --seed 911 --runs 4 --parallel 4 --faults 250`; commit 8138de1 | 1,020 | 208,540 | 0 | 0 |
+| `local --seed 902 --runs 2 --faults 200`; before that commit | 408 | 105,767 | 2, from the checker's own stale control totals (seed 903) | 0 |
+| `local --seed 901 --runs 4 --faults 260`; commit b44fd3c | 893 | 279,831 | 222, in all four runs: 203 from refunds counted twice, 7 from returns of rejected sales, and 12 from a step that the manual lacked or a wrong check of revisions | 0 |
+| `external --seed 32 --duration 9m30s --step-interval 250ms`; 4 virtual machines | 23 power losses of one aggregator's machine, 11 of all three (6 with all gateways stopped), 8 pauses and 5 network outages of one | 365,971 | 0 | 0 |

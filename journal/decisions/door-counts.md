@@ -7,7 +7,7 @@ Names, labels and operands were also repeated in the engine and two export files
 
 ## Door counts
 
-A prototype ran from the gateway to the JSON API, and was dropped: it weakened a privacy check, and had the gaps listed below. `git show f149b4ce:journal/unmerged/door-counts.patch` prints it.
+A prototype ran from the gateway to the JSON API, and was dropped: it weakened a privacy check, and had the gaps listed below. Commit f149b4ce has it, as the file `door-counts.patch`.
 None of the rejected options was built.
 
 | Question | Chosen | Rejected |
