@@ -161,7 +161,6 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Tokens for single stores, and tokens that expire](decisions/store-tokens.md)
 - [Analysts' own store lists](decisions/store-lists.md)
 - [Single sign-on](decisions/single-sign-on.md)
-- [The image, the chart and the Debian package](decisions/packaging.md)
 - [What a token sees, and where it goes](decisions/token-confinement.md)
 
 ### Dashboard, exports and estimates
@@ -207,6 +206,11 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Scale-out on separate machines](decisions/scale-out.md)
 - [Figures of the second release](decisions/second-release-figures.md)
 
+### Source layout and packaging
+
+- [Package layout and names](decisions/package-layout.md)
+- [The image, the chart and the Debian package](decisions/packaging.md)
+
 ### Testing
 
 - [Checking unverified days and concurrent edits from outside](decisions/checking-unverified-days.md)
@@ -222,4 +226,3 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Simulating the protocol, and what it found](decisions/protocol-simulation.md)
 - [Synthetic baskets and the oracle](decisions/simulation.md)
 - [A test suite that passes on any machine and at any hour](decisions/test-suite.md)
-- [Package layout and names](decisions/package-layout.md)

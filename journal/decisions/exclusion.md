@@ -32,7 +32,7 @@ The restriction is enforced by the voter, not by whoever counts. So the excluded
 
 ## The search
 
-`TestExclusionIsSafeInEveryInterleaving` runs the product's own transition functions (`exclusion_rules.go`) on three replicas and one write, breadth first, with
+`TestExclusionIsSafeInEveryInterleaving` runs the product's own transition functions (package `replica/exclusion`) on three replicas and one write, breadth first, with
 unlimited restarts, damage, empty disks, old disks holding any record, and timeouts at any moment.
 
 | Configuration | States | Result |

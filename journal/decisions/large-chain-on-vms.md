@@ -10,7 +10,7 @@ The last figures at this size were from the second release, with 30 days and no 
 queries. Every run starts the aggregators on a fresh copy of the history. Hosts have other tenants, and two clusters often shared the load machines, so one build varies by about 15%
 without a storm and by a factor of 2 in one. A node's 24 GB of free disk held 100 days on 6 and on 12 aggregators, but only 60 on 3, and 30 with mirrors.
 
-Rates are pages a second, and times are in ms. 2,000 queries a second are 306 pages. The builds also contain other work that landed meanwhile, mostly on the scan and on ingest,
+Rates are pages a second, and times are in ms. 2,000 queries a second are 306 pages. The builds also contain other changes of that time, mostly on the scan and on ingest,
 so only rows of one build isolate a change.
 
 | Build | Content |

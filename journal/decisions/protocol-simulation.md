@@ -100,7 +100,7 @@ One first attempt at a planted bug made two replicas change phase at every messa
 **A unanimous claim was not enough to keep the numbering.** Found while writing the version check, and reproduced as the scenario `c2-version-reuse`. Version 2 reaches one replica and its backup. The
 replica is wiped and the gateway rolled back, so every replica confirms version 1, and the gateway will use 2 again. Restoring the backup brings the first 2 back. Always jumping would be
 simplest, but an ordinary gateway restart would then change the version that a settle had just returned. So a replica reports the highest epoch of which it may have lost states, and a
-gateway jumps once after any aggregator has restarted. The storm benchmark's scripted stores refused that jump, which we noticed only after landing it.
+gateway jumps once after any aggregator has restarted. The storm benchmark's scripted stores refused that jump, which we noticed only after merging it.
 
 **A check that was too strict.** "No epoch is granted twice" failed in 3 of 40,000 seeds. Each time, one process had failed to use its grant (a full disk, or a reset during its restore), claimed again at a lagging replica, and got the same
 epoch. The invariant is one *process* for each epoch, and the check now says so.

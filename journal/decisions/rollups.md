@@ -112,7 +112,7 @@ as bulk work, and in a trace of 8 s, a node's pages waited 70 ms for mutexes in 
 - **A log entry can hold its own changes.** The newest entry then kept a snapshot alive for good, and with it every layer
   that a later checkpoint merged. Changes now hang on the link to the next entry.
 - **A leaf without changed cells is unchanged.** Once empty changes were predicted, a leaf kept its old masks, and the next
-  release subtracted cells that had never been added. The storm's oracle found 18 wrong answers before it landed.
+  release subtracted cells that had never been added. The storm's oracle found 18 wrong answers before it was merged.
   `TestHourlyReleasesMatchReference` catches it only because it also queries after single releases.
 
 ## Not tried
