@@ -34,7 +34,7 @@ In one of the three, the query machine ran on after a store machine had left, an
 | | 306 | 0 | 34 | 195 | 1,918 | 7,935 |
 | | 78 | 0 | 45 | 462 | 3,176 | 9,150 |
 
-The rate of 300 is served whole, but no rate meets a p99 of 100. The slowest pages are in the storm's first 1.5 s, and spend 70 to 95 ms at the barrier and 70 to 110 ms in scans.
+The rate of 300 is served whole, but no rate meets a p99 of 100. About half of the slowest pages are in the storm's first second. They spend 70 to 95 ms at the barrier and 70 to 110 ms in scans.
 The last run is slower at a quarter of the rate, in its median too. We suspect the hosts, and did not repeat it.
 
 ## 12 aggregators against 6
