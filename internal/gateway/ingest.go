@@ -203,8 +203,8 @@ func (e *engine) ingestLine(
 		return nil, e.addOriginalDay(newRejection(CodeInvalid, "%v", line.Err), &line.Transaction)
 	}
 	transaction := line.Transaction
-	if prepared.shopper != basket.Anonymous {
-		transaction.Shopper, transaction.ShopperID = prepared.shopper, ""
+	if prepared.hashes.folded != basket.Anonymous {
+		e.shoppers.replaceShopperID(&transaction, prepared.hashes)
 	} else {
 		transaction = e.shoppers.hashTransaction(transaction)
 	}

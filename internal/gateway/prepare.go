@@ -21,8 +21,8 @@ type preparer struct {
 
 // preparedLine is zero where the engine must do the work itself.
 type preparedLine struct {
-	shopper basket.Shopper
-	lines   []basket.Line
+	hashes spellingHashes
+	lines  []basket.Line
 }
 
 func (p *preparer) prepareLines(lines []pos.Line) []preparedLine {
@@ -37,8 +37,8 @@ func (p *preparer) prepareLines(lines []pos.Line) []preparedLine {
 	resolved := make([]basket.Line, 0, itemCount)
 	for index := range lines {
 		line, start := &lines[index], len(resolved)
-		if id := line.ShopperID; id != "" && pos.FoldCase(id) == id { // Another spelling depends on the fold's hashes.
-			prepared[index].shopper = hasher.hashShopper(id)
+		if line.ShopperID != "" {
+			prepared[index].hashes = hasher.hashSpellings(line.ShopperID)
 		}
 		resolved = appendResolvedLines(resolved, p.index, line.Items)
 		prepared[index].lines = resolved[start:]

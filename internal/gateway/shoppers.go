@@ -65,19 +65,35 @@ func (h *shopperHasher) computeHash(mac hash.Hash, id string) basket.Shopper {
 
 func (h *shopperHasher) isCurrent(shopper basket.Shopper) bool { return shopper&keyTagMask == h.keyTag }
 
+// spellingHashes has the hash of a shopper id in lower case and, if the id has capitals, that of its own spelling.
+type spellingHashes struct{ folded, cased basket.Shopper }
+
+// hashSpellings depends only on the key, unless h has previousHashes.
+func (h *shopperHasher) hashSpellings(id string) spellingHashes {
+	shopper := h.hashShopper(id)
+	if folded := pos.FoldCase(id); folded != id && h.isCurrent(shopper) {
+		return spellingHashes{folded: h.hashShopper(folded), cased: shopper}
+	}
+	return spellingHashes{folded: shopper}
+}
+
 // hashTransaction returns transaction with the hash in place of the shopper id.
 func (h *shopperHasher) hashTransaction(transaction pos.Transaction) pos.Transaction {
 	if transaction.ShopperID != "" {
-		id := transaction.ShopperID
-		transaction.Shopper, transaction.ShopperID = h.hashShopper(id), ""
-		if folded := pos.FoldCase(id); folded != id && h.isCurrent(transaction.Shopper) {
-			transaction.CasedShopper, transaction.Shopper = transaction.Shopper, h.hashShopper(folded)
-			if h.startHashes[transaction.CasedShopper] {
-				transaction.Shopper, h.hasMatchedStartHash = unknownShopper, true
-			}
-		}
+		h.replaceShopperID(&transaction, h.hashSpellings(transaction.ShopperID))
 	}
 	return transaction
+}
+
+// replaceShopperID replaces the shopper id of transaction with hashes, which are those of that id.
+func (h *shopperHasher) replaceShopperID(transaction *pos.Transaction, hashes spellingHashes) {
+	transaction.Shopper, transaction.ShopperID = hashes.folded, ""
+	if hashes.cased != basket.Anonymous {
+		transaction.CasedShopper = hashes.cased
+		if h.startHashes[hashes.cased] {
+			transaction.Shopper, h.hasMatchedStartHash = unknownShopper, true
+		}
+	}
 }
 
 func (h *shopperHasher) hashShopper(id string) basket.Shopper {
