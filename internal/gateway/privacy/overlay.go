@@ -16,32 +16,48 @@ type Released interface {
 	// ListDays returns the Key.Day values that have cells, in any order. Days without cells may be included.
 	ListDays() []cell.Day
 	// GetDay returns the cells whose Key.Day is day, ascending by cell.Compare. Empty cells may be included.
-	// The result is used only until the next call.
+	// The result must stay unchanged until the run returns.
 	GetDay(day cell.Day) ([]cell.Cell, error)
 }
 
-// overlay is the released cells with one run's changes on top. It caches one day, and keeps the first read error.
+// A run's cache of released days takes about as much memory as its pending transactions, and at most 5 MB. So it speeds
+// up a bulk upload, and adds little to an hourly run. See journal/decisions/gateway-ingest-speed.md.
+const cachedCellsPerTransaction, maxCachedCellCount = 4, 1 << 16
+
+// overlay is the released cells with one run's changes on top. It keeps the first read error.
 type overlay struct {
-	released    Released
-	changes     map[cell.Day]map[cell.Key]cell.Values
-	cachedDay   cell.Day
-	cachedCells []cell.Cell
-	err         error
+	released Released
+	changes  map[cell.Day]map[cell.Key]cell.Values
+	// cachedDays has the last day read, and others up to cacheLimit cells. The steps of a run visit the same days.
+	cachedDays      map[cell.Day][]cell.Cell
+	cachedCellCount int
+	cacheLimit      int
+	err             error
 }
 
 func newOverlay(released Released) *overlay {
-	return &overlay{released: released, changes: map[cell.Day]map[cell.Key]cell.Values{}, cachedDay: -1}
+	return &overlay{
+		released: released, changes: map[cell.Day]map[cell.Key]cell.Values{}, cachedDays: map[cell.Day][]cell.Cell{},
+	}
 }
 
 func (o *overlay) readDay(day cell.Day) []cell.Cell {
-	if day != o.cachedDay {
-		cells, err := o.released.GetDay(day)
-		if err != nil && o.err == nil {
-			o.err = fmt.Errorf("read the released cells of %s: %w", day, err)
-		}
-		o.cachedDay, o.cachedCells = day, cells
+	cells, isCached := o.cachedDays[day]
+	if isCached {
+		return cells
 	}
-	return o.cachedCells
+	cells, err := o.released.GetDay(day)
+	if err != nil && o.err == nil {
+		o.err = fmt.Errorf("read the released cells of %s: %w", day, err)
+	}
+	// The steps read days in ascending cycles, in which evicting the least recently used day would never hit.
+	for o.cachedCellCount+len(cells) > o.cacheLimit && len(o.cachedDays) > 0 {
+		latestDay := slices.Max(slices.Collect(maps.Keys(o.cachedDays)))
+		o.cachedCellCount -= len(o.cachedDays[latestDay])
+		delete(o.cachedDays, latestDay)
+	}
+	o.cachedDays[day], o.cachedCellCount = cells, o.cachedCellCount+len(cells)
+	return cells
 }
 
 func (o *overlay) getValues(key cell.Key) cell.Values {
@@ -90,7 +106,7 @@ func (o *overlay) listDays() []cell.Day {
 	return slices.Compact(days)
 }
 
-// iterateCells yields the non-empty cells of day, in no order. The loop's body must not read another day.
+// iterateCells yields the non-empty cells of day, in no order.
 func (o *overlay) iterateCells(day cell.Day) iter.Seq[cell.Cell] {
 	return func(yield func(cell.Cell) bool) {
 		changes := o.changes[day]
