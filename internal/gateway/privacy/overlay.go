@@ -20,9 +20,9 @@ type Released interface {
 	GetDay(day cell.Day) ([]cell.Cell, error)
 }
 
-// A run's cache of released days takes about as much memory as its pending transactions, and at most 5 MB. So it speeds
-// up a bulk upload, and adds little to an hourly run. See journal/decisions/gateway-ingest-speed.md.
-const cachedCellsPerTransaction, maxCachedCellCount = 4, 1 << 16
+// A run with minBulkSaleCount pending sales caches about 5 MB of released days. An hourly run caches one day, which
+// keeps the gateway's peak memory low. See journal/decisions/gateway-ingest-speed.md.
+const minBulkSaleCount, maxCachedCellCount = 8192, 1 << 16
 
 // overlay is the released cells with one run's changes on top. It keeps the first read error.
 type overlay struct {
