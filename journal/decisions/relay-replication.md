@@ -38,6 +38,21 @@ Runs of `bench store-failover`, seed 1, with all processes on 3 cores of a busy 
 - The random histories of `replicator_test.go` found a rollback that went unnoticed because the peer had lost its last observation in a power loss. The observation now includes the entries that the peer holds.
 - Deleting a segment to make room could fail, because the deletion's own state record took that room.
 
+## The recovery timeout
+
+The seeds 7101 and 7102 once aborted near fault 175, when the wait for two copies passed 60 s. Three runs and a fault checker shared five cores, and we blamed that load without evidence.
+A rerun under load showed the cause: the wait grew with the outbox, from 7 s a fault at 50 MB to 29 s near the end. A wiped relay got all of it as JSON, 512 KiB for each round trip and fsync.
+
+| Push | `BenchmarkRefill`, 180 MB, on five busy cores | Slowest fault of seed 7101, under load |
+|---|---|---|
+| JSON, 512 KiB | 6.0, 5.5, 4.3 s | 29 s |
+| Binary entries, 4 MiB | 1.7, 1.6 s | 16 s, with a wait of 11 s |
+
+The two changes were not measured apart; JSON decoding was 29% of the first profile. The two loads were not equal. On an idle machine the longest wait is now 1.4 s. It still grows with the outbox.
+New sales cannot overtake the backlog, since a vector needs each writer's entries in order.
+
+That rerun also ended with a correction that awaited the next day's shoppers, and the audit counted it as lost. The tills now trade for one more day.
+
 ## Latency
 
 The local fsync, the peer's and the gateway's run at once: an entry is readable as soon as it is staged. A crash can then leave a receiver ahead, which is handled as a rollback. The serial order was not measured here.
