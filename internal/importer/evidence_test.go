@@ -70,6 +70,18 @@ func TestRepeatedFreeRowCountsOnlyIfTheMappingSaysSo(t *testing.T) {
 	checkFiles(t, "{300 2 0 0 1}", "", readLineMapping(), content)
 }
 
+// An item that repeats together with its full discount or coupon changes no daily total either.
+func TestRepeatedRowsThatSumToZeroCountOnlyIfTheMappingSaysSo(t *testing.T) {
+	mapping := readSample("cases/till.yaml")
+	const milk, bread = "H|A:milk,1,3.00,sale|", "A:bread,1,2.00,sale|"
+	for _, reduction := range []string{"A:bread,,-2.00,discount|", "A:bread,,-2.00,coupon|"} {
+		content := expandRows(milk + bread + reduction + bread + reduction)
+		checkFiles(t, noTotals, "equal rows with an amount of 0", mapping, content)
+		checkFiles(t, "{300 3 0 0 1}", "", mapping+"writes_equal_rows: true", content)
+		checkFiles(t, "{500 3 0 0 1}", "", mapping, expandRows(milk+bread+bread+reduction))
+	}
+}
+
 const (
 	firstDaySale  = "1,1,2027-01-03 10:00,,milk,1,3.00,sale,,,\n"
 	nextDaySale   = "1,1,2027-01-04 10:00,,milk,1,5.00,sale,,,\n"

@@ -21,8 +21,8 @@ var (
 		"remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
 	errDiscountedRepeat = errors.New("the items exceed the subtotal by a repeated row or more, as after a discount or " +
 		"overlapping exports; remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
-	errFreeRepeat = errors.New("the receipt has equal rows with an amount of 0, as free items or by overlapping " +
-		"exports; remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
+	errFreeRepeat = errors.New("the receipt has equal rows with an amount of 0, alone or together, as free items " +
+		"or by overlapping exports; remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
 )
 
 // numberedRow is a row of a file with a line column. In a valid receipt it has the index of its line and its hash.
@@ -177,8 +177,8 @@ func (e *csvExport) rejectDiscountedRepeats(voidStyle string) {
 	}
 }
 
-// rejectFreeRepeats rejects the unnumbered receipts that repeat a row with units and no amount. No daily total shows
-// such a copy. Two free items give the same bytes, so only the mapping can say that the row counts.
+// rejectFreeRepeats rejects the unnumbered receipts whose repeated rows have units and no amount, alone or together. No
+// daily total shows such a copy. Two free items give the same bytes, so only the mapping can say that the rows count.
 func (e *csvExport) rejectFreeRepeats() {
 	isSeen := map[uint64]bool{}
 	for _, c := range e.receipts {
@@ -186,14 +186,20 @@ func (e *csvExport) rejectFreeRepeats() {
 			continue
 		}
 		clear(isSeen)
-		hashes := c.getComparedHashes()
+		hashes, netCents, hasUnits, hasFreeRow := c.getComparedHashes(), int64(0), false, false
 		for index, line := range c.Lines {
-			if line.AmountCents == 0 && line.Units != 0 && line.IsCounted() {
-				if isSeen[hashes[index]] {
-					c.SetError(errFreeRepeat)
+			if isSeen[hashes[index]] && line.IsCounted() {
+				cents := mapping.GetMagnitude(line.AmountCents)
+				if line.Kind == mapping.KindDiscount || line.Kind == mapping.KindCoupon {
+					cents = -cents
 				}
-				isSeen[hashes[index]] = true
+				netCents, hasUnits = netCents+cents, hasUnits || line.Units != 0
+				hasFreeRow = hasFreeRow || cents == 0 && line.Units != 0
 			}
+			isSeen[hashes[index]] = true
+		}
+		if hasFreeRow || hasUnits && netCents == 0 {
+			c.SetError(errFreeRepeat)
 		}
 	}
 }
