@@ -164,15 +164,34 @@ func (e *engine) adoptCaveats(base *wire.Summary) {
 	e.state.Caveats = e.state.Caveats.join(added...)
 }
 
-// addUnreportedCaveats gives every negative part to the days with cells, which a gateway folded that reported none.
-func (e *engine) addUnreportedCaveats() {
+// findLastUnreportedDay bounds the days that state version 3 or earlier has folded, in a state that 0.4.0 has since
+// upgraded, or returns -1. Those versions saved no Intervals. A late transaction adds them to a day of the correction
+// window, so the upgrade was at most one window after the next day that has some. Adopted days lack them too.
+func (e *engine) findLastUnreportedDay() cell.Day {
+	last, isPending := cell.Day(-1), false
+	if e.state.AdoptedVersion != 0 {
+		return last
+	}
+	for _, day := range slices.Sorted(maps.Keys(e.state.Activity)) {
+		if e.state.Intervals[day] == nil {
+			last, isPending = cell.MaxDay, true
+		} else if isPending {
+			last, isPending = day+cell.Day(e.catalog.CorrectionWindowDays), false
+		}
+	}
+	return last
+}
+
+// addUnreportedCaveats gives every negative part to the days with cells up to last, which a gateway folded that
+// reported none.
+func (e *engine) addUnreportedCaveats(last cell.Day) {
 	infos := e.cells.ListDays()
-	if len(infos) == 0 {
+	if len(infos) == 0 || last < infos[0].Day {
 		return
 	}
 	for _, kind := range wire.NegativePartKinds {
 		caveat := privacy.Caveat{Kind: kind, Product: cell.RestOfStore, IsUnconditional: true}
-		days := daySet{{First: infos[0].Day, Last: infos[len(infos)-1].Day}}
+		days := daySet{{First: infos[0].Day, Last: min(last, infos[len(infos)-1].Day)}}
 		e.state.Caveats = e.state.Caveats.join(caveatDays{caveat, days})
 	}
 }

@@ -74,10 +74,12 @@ type versionDigest struct {
 // checkpoint.
 func (e *engine) upgradeState() error {
 	if e.state.Version <= 3 {
-		e.addUnreportedCaveats()
+		e.addUnreportedCaveats(cell.MaxDay)
 		if err := e.upgradeToVersion4(); err != nil {
 			return err
 		}
+	} else if e.state.Version <= 6 {
+		e.addUnreportedCaveats(e.findLastUnreportedDay())
 	}
 	if e.state.Version <= 6 {
 		if err := e.upgradeTransactionCounts(); err != nil {

@@ -196,14 +196,49 @@ func TestUpgradeMarksTheDaysOfAGatewayThatReportedNoCaveats(t *testing.T) {
 		s.requireNoError(err)
 		s.restart(s.disk.CopyAfterPowerLoss(nil))
 		s.tradeOnDay(2)
-		var actual []cell.DayRange
-		for _, caveat := range s.engine.summary.Caveats {
-			if caveat.Kind == wire.Caveat_NEGATIVE_DAILY_CATEGORY && caveat.IsUnconditional {
-				actual = append(actual, crdt.ToDayRange(caveat))
-			}
-		}
-		if !slices.Equal(actual, expected) {
+		if actual := s.listUnconditionalCaveatDays(); !slices.Equal(actual, expected) {
 			t.Errorf("state version %d gives caveats on %v, expected %v", version, actual, expected)
 		}
 	}
+}
+
+// c5e1586 opened directory-v3.zip, traded on the days 2 and 3, and wrote directory-v3-then-v6.zip.
+func TestUpgradeMarksTheDaysThatPrecedeAnEarlierUpgrade(t *testing.T) {
+	s := newTestStore(t)
+	s.restart(s.loadDirectory("testdata/directory-v3-then-v6.zip"))
+	s.tradeOnDay(4)
+	expected := []cell.DayRange{{First: getTestDay(0), Last: getTestDay(3)}}
+	if actual := s.listUnconditionalCaveatDays(); !slices.Equal(actual, expected) {
+		t.Errorf("the caveats are on %v, expected %v", actual, expected)
+	}
+}
+
+func TestLastUnreportedDayIsOneWindowAfterTheFirstDayWithIntervals(t *testing.T) {
+	s := newTestStore(t)
+	for day := range 3 {
+		s.tradeOnDay(day)
+	}
+	e := s.engine
+	requireLastDay := func(expected cell.Day) {
+		t.Helper()
+		if last := e.findLastUnreportedDay(); last != expected {
+			t.Errorf("findLastUnreportedDay is %d, expected %d", last, expected)
+		}
+	}
+	requireLastDay(-1)
+	delete(e.state.Intervals, getTestDay(0))
+	requireLastDay(getTestDay(1 + e.catalog.CorrectionWindowDays))
+	clear(e.state.Intervals)
+	requireLastDay(cell.MaxDay)
+	e.state.AdoptedVersion = 1
+	requireLastDay(-1)
+}
+
+func (s *testStore) listUnconditionalCaveatDays() (days []cell.DayRange) {
+	for _, caveat := range s.engine.summary.Caveats {
+		if caveat.Kind == wire.Caveat_NEGATIVE_DAILY_CATEGORY && caveat.IsUnconditional {
+			days = append(days, crdt.ToDayRange(caveat))
+		}
+	}
+	return days
 }
