@@ -12,7 +12,7 @@ The histories of `test/recovery` have one replica and no catalog edit, and `benc
 | A day had no sales and no flag. | A silent lane was no gap on a closure, and the store traded despite it. | It is a gap on any day within the store's dates. |
 | One basket too many, and an old day posted late | A release fell between a replayed sale and its void, and took that excess. | An unproven correction waits until one lane has ended its replay. Waiting for all lanes would hold it for as long as one till is broken. |
 | A successor counted 51 baskets twice, until the lanes proved the day. | An announcement over a replica's days had the granted summary. That replica was ahead of the grant, so its cells had sales after `recorded_through`. | It has the current summary, and the announced time as that bound. |
-| An exact day lacked a refund (found by the independent recorder). | Its void awaited a sale that an earlier `missing_lane` day had lost. Only rejections flagged such a day. | Missing lanes do too. Silence does not: one shut day would make a month of days with other stores' returns inexact. |
+| An exact day lacked a refund (found by an independent tester, a model). | Its void awaited a sale that an earlier `missing_lane` day had lost. Only rejections flagged such a day. | Missing lanes do too. Silence does not: one shut day would make a month of days with other stores' returns inexact. |
 
 The same runs showed that a count alone verified a day, and left its adopted silence for ever. That silence now ends when its day is verified.
 

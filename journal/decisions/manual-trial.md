@@ -1,4 +1,4 @@
-# A newcomer's trial of the manual
+# A first deployment from the manual
 
 Tests follow the code, so they cannot show that the manual is enough. A model that had not seen the project operated commit `858b181a` with only the README, the user pages and `--help`.
 It ran the units' commands by hand on loopback addresses, so systemd and the tills' TLS were not tried. The sales had no returns or voids, apart from the tutorial's and the demo's.
@@ -35,5 +35,5 @@ That store stayed unverified, as documented, since the day of its loss had not e
 
 - `replace-gateway` prints a replay range of 63 days, also for a store that opened five days ago. The trading days were enough.
 - After a loss, the import's report still offers `--totals` without files, which makes gaps. A later replay ends them.
-- The import lists each void as `Void of "ID"`, which a newcomer can read as a problem.
+- The import lists each void as `Void of "ID"`, which a new user can read as a problem.
 - The replacement of a paired machine revokes nothing, and its page does not cover a theft.
