@@ -73,6 +73,25 @@ func TestBackupsOfBothTiersListTheLaterSalesAsAGap(t *testing.T) {
 	requireGapAfterBackupsOfBothTiers(t, time.Second) // A manual clock that has not moved shows no restart.
 }
 
+// Under a system clock, a restart counts even if no time has passed since the backup.
+func TestBackupsOfBothTiersListAGapWithoutElapsedTime(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeDays(0, 1)
+	clock := &fakeClock{elapsed: s.clock.now.Sub(testStart)}
+	s.config.Clock = clock.readTime
+	s.restart(s.disk.CopyFiles())
+	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 1))
+	gatewayBackup, centralBackup := s.disk.CopyFiles(), s.central
+	s.send(newSales("late", 15, 12*time.Hour)...)
+	s.settle()
+	s.requireCentralDay(0, 3690, false)
+	s.restart(gatewayBackup)
+	s.central, s.epoch = centralBackup, s.epoch+crdt.RestoreMargin
+	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 2))
+	s.settle()
+	s.requireCentralDay(0, 2190, true)
+}
+
 func TestBackupsOfBothTiersFromBeforeAReleaseListAGap(t *testing.T) {
 	requireGapAfterBackupsOfBothTiers(t, time.Hour)
 }
