@@ -202,7 +202,7 @@ An independent tester (a model) found it. With coupons, a category that sold sho
 - **Cost:** Null bounds on such days, at every level above the store. A new summary field, which discloses that a released cell has a negative part, and fold snapshot version 4.
 - **Earlier days:** Days that an earlier gateway folded have no caveats, and their cells cannot show a negative part: a folded 200 is the same for sales of 200, and for 300 with a coupon of 100. The only sound rule gives every such day an unconditional caveat,
   which ends the bounds and the exactness of all category history, also in chains without coupons. I first judged that worse than a false bound. It is now built, since a bound must be true:
-  a gateway that upgrades a state below version 4 adds those caveats to its days. A gateway that c5e1586 has upgraded no longer knows the date, so the chain file's `bounds_from` states it.
+  a gateway that upgrades a state below version 4 adds those caveats to its days. A gateway that c5e1586 has upgraded can usually [bound the date](../decisions/inherent-limits.md). Otherwise the chain file's `bounds_from` states it.
   A conditional caveat would keep more, but misses parts that cancel. Aggregators that omit caveats are [refused](../decisions/protocol-version.md).
 - **Test:** `TestCancelledFoldedSalesAreNeitherZeroNorExact`, `TestBoundsContainRawBasketsWithNegativeLines`, `TestNegativeCategoryWithABreakdownCellKeepsDailyBounds`
 

@@ -15,6 +15,13 @@ Nothing here was timed.
 | A repeated row of amount 0 must count, or two free bags would be refused. | A row that a subtotal hides is the same case, and is rejected unless the mapping has `writes_equal_rows`. | Fixed by that rule. |
 | An offline store must send cells under its old threshold, since two folds of an hour can differ by one basket. | Merging cells is no second fold. A sum of released cells discloses nothing new, so unacked ones could be merged until they meet the new threshold. | Still a bug. It loses no sale, and no cell is under the threshold of its time. |
 
+A third reader (a model) refuted one more argument, and found one fix incomplete:
+
+| Claim | Refutation | Result |
+|---|---|---|
+| Once 0.4.0 has upgraded a gateway, no state has the date. | 0.4.0 began to save `intervals`, and prunes none, so earlier days lack them. A late transaction adds them to a day, so the date is known to within a correction window. | Fixed: the upgrade marks those days. Adopted days lack them too, so a restored gateway is left alone. A rebuilt one cannot be told apart, and loses its earlier bounds. |
+| Rejecting a repeated row of amount 0 leaves no copy that the totals miss. | An item and its full discount, repeated together, gave a verified day a unit too many. | Fixed: the rule also applies to the sum of the repeated rows. A copy beside an item that was really scanned twice still escapes it. |
+
 The costs of the fixes:
 
 - A gateway that restarts during a central loss needs control totals for a correction window. An earlier attempt was undone because fault tests expected exact days after a quick restart.
@@ -35,7 +42,7 @@ Two more rows, a count that omitted a lane and a row that a subtotal hid, had be
 | Short till outage | No shopper came; or the till could not connect. | A lower threshold moves the limit, and flags quiet spells. None finds one till of several. |
 | Single late sale | Offline, nothing can be sent. Online, a version at once gives the time of one upload, and a forced release may later give its amount. | Listing every closed day as withheld leaves none complete. |
 | Disk of a single aggregator | A chain that still has one node; or an old disk of a chain that grew. | A longer wait moves the limit. A refusal stops every chain of one. |
-| Bounds of days from 0.3.0 | A folded 199; or 300 and a coupon of 101. Once 0.4.0 has upgraded the gateway, no state has the date. | Caveats on all days before this upgrade would end the exact category history of chains that began with 0.4.0. `cluster apply` could demand `bounds_from`, which breaks their documented upgrade and protects nothing until then. This is the weakest argument here. |
+| Bounds of days from 0.3.0 | A folded 199; or 300 and a coupon of 101. A gateway that 0.4.0 has restored has no state that says which release folded its days. | Caveats on all adopted days would end the exact category history of chains that began with 0.4.0 and replaced one disk. `cluster apply` could demand `bounds_from`, which breaks their documented upgrade and protects nothing until then. This is the weakest argument here. |
 | Earlier Go client | It sends the bytes of a valid request for the released totals, and reads an absent field as 0. | A refusal breaks 0.4.0's `verify`. That was tried. |
 | First day, import, downtime | The tills sold nothing more; or they did, and the gateway or the file lacks it. | Any exact answer is a guess. |
 | Only copy | No basket may leave the store, and unsent sums are on one disk. | A second disk in the store is the remedy: lanes. |

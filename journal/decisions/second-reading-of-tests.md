@@ -44,4 +44,19 @@ Added `t.Parallel` calls, moved paths and new cases need no verdict.
 | a2fabd78 copies the catalog into a pair's bundle. | Yes | It changes a message and a procedure. No test runs that step. |
 | 8af86999 keeps repairs through a header without a quorum. | Yes | It removes no check. Its bundle record was not enough, which [a later rule](outdated-placement.md) fixes. |
 
-Nobody else has read the tests that this reader changed for [the limits](inherent-limits.md). One of them now restarts a second later, since a manual clock that stands still shows no restart.
+## The limits, and the last changes to the product
+
+Another reader (a model) read the first one's changes for [the limits](inherent-limits.md).
+
+| Change | Right, or as strict? | Reason, or repair |
+|---|---|---|
+| 332ca0b6 rejects a repeated row of amount 0. | Incomplete | Rows that sum to 0 had the same effect. f3ca88ec rejects those too. |
+| 7b2ea192 flags any restart during a central loss. | Yes | A restart with intact aggregators, and one after a claim, are tested to have no gap. |
+| It makes a fenced gateway report a late sale at once. | Yes | It changes only a fenced gateway's report. Its test fails without the rule. |
+| The test of backups of both tiers restarts a second later. | Nearly | It fails if short restarts are ignored, but had lost the case of no elapsed time. `TestBackupsOfBothTiersListAGapWithoutElapsedTime` has that case under a system clock, with exact amounts. |
+| Sixteen marked tests pin a limit. | Yes | Each asserts today's result. Each of the seven unflagged limits also has a test of a remedy, though the relay's runs two copies and not control totals. Several names still state the opposite of their assertion. |
+| The arguments for the seven unflagged limits. | Six hold | That of `bounds_from` was false for a gateway that was never restored, and e90a318b narrows the limit. The Go clients of 0.3.0 and 0.4.0 do decode the same type and set no user agent, so no reply can fail only the first. |
+| 22dc27cd moves the demo's failover 30 hours earlier. | Yes | No check changed, and the flag that it avoids is documented. With a history of under 42 hours, the failover precedes every sale. |
+
+That reader also read the changes from f149b4ce to e90a318b in group sums, scans, sub-queries, coverage, the change feed's buffers and tables, the gateway, its uplink and the relay, and found no other defect.
+That was a reading, with no fault run. It left out sign-in, store lists and the packages. The two fixes above have had no second reader.
