@@ -73,5 +73,5 @@ The two refund bases differ correctly while a return is pending. The shopper che
 - A load script on real processes passes on five of six seeds, where the previous release passed on one. The sixth has one wrong comparison of a closed store, not traced.
 - The histories have no damaged day file and no stale central copy.
 
-Those seeds have since been [resolved](takeover-flags.md), and so have [the six directories](quarantine-migration.md). The ranges from 800000 and 810000 each had one extra flag and no wrong amount.
+Those seeds have since been [resolved](takeover-flags.md), and so have [the six directories](quarantine-migration.md). The ranges from 800000 and 810000 each had one extra flag and no wrong amount; those from 820000 and 830000 had no violation.
 The load script passes on all six seeds with two changes to its checker: it reads the signed catalog, and lets a comparison omit a day with an unallocated replay.
