@@ -62,3 +62,12 @@ Three clusters ran at a time, on five cores.
 The caveat of 1034 was on a Sunday without coupons. The gateway's disk showed that the same version had released that week's table, with a rest of the caveat's department, and the week had two coupon days.
 A weekly rest and its caveat are both on the week's first day, and the checker looked for a negative line only on that day. It now also accepts one that it has traced into that very weekly cell.
 Late postings usually mark the Sunday too, which may be why other seeds passed. The workload depends on timing, so the seed's later pass (200 faults) proves little by itself.
+
+### Seed 1044
+
+At 6c7a0af5, five of the seeds 1041 to 1046 passed, with 1,053 faults, two at a time on five cores of a loaded machine. 1044 had two violations. Neither is a wrong figure, and **neither is diagnosed**.
+
+| Check | Record | Next step |
+|---|---|---|
+| `progress` | An aggregator lost its disk while its links had 2 Mbit/s, and was not ready 40 s later. | The run had only 38,602 cells, so they do not explain the time. Measure what else crosses the link during a recovery: forwards, statuses and summaries. |
+| `coverage` | S6 had a version with 71 `UNVERIFIED` days, for which the model knows no cause. A clone had just taken over, after a central restore and an old disk. | Compare the range that the adoption flags with the checker's causes. A flag that is too wide costs exactness, not correctness. |
