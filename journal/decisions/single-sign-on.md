@@ -31,6 +31,9 @@ so the sign-in first moves to one that responds.
 
 The first version let only an empty node discount its own vote. Writing the test of a lost disk showed that an outdated peer still counted it, and so missed a confirmed write.
 
+Still open: the file records that its replica has caught up, so an old copy of a disk votes at once. A second reader (a model) found that, and it has a marked test.
+Ignoring that record at each start should fix it. Sessions would then get 503 after a restart while another of three aggregators is down, although shards still answer after an exclusion. That was not tried.
+
 ## Provider in the tests
 
 npm's `oidc-provider` is independent of `go-oidc`, and adds nothing to go.mod, as zitadel's server would. It warns on Node.js 20, and works.

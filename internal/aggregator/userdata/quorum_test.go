@@ -4,12 +4,14 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -80,6 +82,31 @@ func TestConfirmedWriteSurvivesALostDiskAndARestart(t *testing.T) {
 			if value := table.GetEntries()["key"].GetValue(); string(value) != "value" {
 				t.Errorf("replica %s has the value %q", table.node.GetID(), value)
 			}
+		}
+	})
+}
+
+// See journal/decisions/single-sign-on.md#sign-out.
+func TestOldDiskAndOutdatedReplicaAreNoMajority(t *testing.T) {
+	if knownbug.ExpectFailure(t, `replica a is confirmed as current without the write`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		tables, pathA, snapshotPath := &sync.Map{}, t.TempDir(), t.TempDir()
+		a, b, c := openTable(t, tables, "a", pathA), openTable(t, tables, "b", t.TempDir()),
+			openTable(t, tables, "c", t.TempDir())
+		for _, table := range []*Table{a, b, c} {
+			requireOutcome(t, table.ConfirmCurrent(), true)
+		}
+		requireOutcome(t, os.CopyFS(snapshotPath, os.DirFS(pathA)), true)
+		tables.Delete("c")
+		requireOutcome(t, a.Put("key", &wire.UserEntry{Value: []byte("value")}), true)
+
+		tables.Clear()
+		tables.Store("c", c)
+		a = openTable(t, tables, "a", snapshotPath)
+		if a.ConfirmCurrent() == nil && a.GetEntries()["key"] == nil {
+			t.Error("replica a is confirmed as current without the write")
 		}
 	})
 }
