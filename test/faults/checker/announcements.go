@@ -17,6 +17,11 @@ func mayBeAnnouncement(delta *wire.Delta) bool {
 	return delta.GetSummary().GetAnnouncedThrough() != 0 && len(delta.Blocks) == 0
 }
 
+// isAnnouncement is mayBeAnnouncement for the delta that made s.
+func (s *storeState) isAnnouncement() bool {
+	return s.summary.GetAnnouncedThrough() != 0 && len(s.sentDays) == 0
+}
+
 // mayRepeatLostPush reports whether delta announces a later time than earlier, with a summary that earlier allowed the
 // gateway to push. If that push ended with its connection, before the proxy, no recorded push has its digest.
 func mayRepeatLostPush(delta, earlier *wire.Delta) bool {

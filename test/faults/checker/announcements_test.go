@@ -36,3 +36,25 @@ func TestOnlyAnAnnouncementAfterALostPushMayHaveAnUnknownDigest(t *testing.T) {
 		}
 	}
 }
+
+func TestPatchFromAnAnnouncementJoinsALaterVersionWithCells(t *testing.T) {
+	model := &storeModel{store: &catalogStore{}, states: map[uint64]*storeState{0: {days: map[int]dayCells{}}}}
+	// Version 2 announces a release of day 2, which only the push of version 3 carries.
+	for index, delta := range []*wire.Delta{
+		{FromVersion: 0, Blocks: []*wire.Block{{Day: 1, Encoding: wire.Block_ROWS}}},
+		{FromVersion: 1},
+		{FromVersion: 1, Blocks: []*wire.Block{{Day: 2, Encoding: wire.Block_ROWS}}},
+		{FromVersion: 2, Blocks: []*wire.Block{{Day: 3, Encoding: wire.Block_ROWS}}},
+	} {
+		delta.Summary = &wire.Summary{Version: uint64(index + 1), AnnouncedThrough: 1}
+		encoded, err := proto.Marshal(delta)
+		if err != nil {
+			t.Fatal(err)
+		}
+		model.Pushes = append(model.Pushes, push{Delta: encoded})
+	}
+	model.rebuildStates()
+	if days := model.states[4].days; len(days) != 3 {
+		t.Errorf("version 4 has the days %v, expected days 1, 2 and 3", days)
+	}
+}

@@ -77,12 +77,19 @@ func (m *storeModel) decodePushes() (pushes []decodedPush) {
 // rebuildStates applies each delta to the lowest version in its interval that has left the store.
 func (m *storeModel) rebuildStates() {
 	for _, sent := range m.decodePushes() {
-		version, baseVersion := sent.Summary.Version, uint64(noVersion)
+		version, baseVersion, baseWithCells := sent.Summary.Version, uint64(noVersion), uint64(noVersion)
 		for candidate := range m.states {
 			hasCells := sent.baseDigest == nil || m.states[candidate].summary.GetDigest() == *sent.baseDigest
 			if sent.FromVersion <= candidate && candidate <= version && hasCells {
 				baseVersion = min(baseVersion, candidate)
+				if state := m.states[candidate]; !state.isAnnouncement() && state.summary.GetEpoch() == sent.Summary.Epoch {
+					baseWithCells = min(baseWithCells, candidate)
+				}
 			}
+		}
+		// A patch from an announcement lacks the release before it, so only a replica with a later version can join it.
+		if baseWithCells != noVersion && m.states[baseVersion].isAnnouncement() {
+			baseVersion = baseWithCells
 		}
 		next, err := cmp.Or(m.states[baseVersion], m.states[0]).applyDelta(sent.Delta, sent.seenAt)
 		if err != nil {
