@@ -93,8 +93,8 @@ func (t *till) recoverFromLoss(ctx context.Context, requiredVersion uint64, wasF
 	// A lost refund can be of a sale of the window before it, and a later refund can be of a lost sale. Raw data is
 	// deleted a day at a time, so revisable_since is the day before that window.
 	firstRevisableDay := t.scenarioFirstDay - correctionWindowDays - 1
-	if wasFenced { // A fenced gateway reports the days of its returns' sales as lost too.
-		firstRevisableDay = t.scenarioFirstDay - maxReturnDayCount - correctionWindowDays
+	if wasFenced { // A fenced gateway reports the days of its returns' sales as lost too, with their linked days.
+		firstRevisableDay = t.findFirstLinkedDay(t.scenarioFirstDay-maxReturnDayCount) - correctionWindowDays
 	}
 	t.addCause(cause{
 		Kind: causeLostRefunds, StartedAt: t.scenarioStartedAt, RequiredVersion: requiredVersion,
