@@ -39,12 +39,15 @@ func TestOnlyAnAnnouncementAfterALostPushMayHaveAnUnknownDigest(t *testing.T) {
 
 func TestPatchFromAnAnnouncementJoinsALaterVersionWithCells(t *testing.T) {
 	model := &storeModel{store: &catalogStore{}, states: map[uint64]*storeState{0: {days: map[int]dayCells{}}}}
+	buildBlocks := func(day int32) []*wire.Block { // One cell, of 10 shoppers.
+		return []*wire.Block{{Day: day, Encoding: wire.Block_ROWS, Cells: []byte{0, 1 << 3, 2 * minShoppers}}}
+	}
 	// Version 2 announces a release of day 2, which only the push of version 3 carries.
 	for index, delta := range []*wire.Delta{
-		{FromVersion: 0, Blocks: []*wire.Block{{Day: 1, Encoding: wire.Block_ROWS}}},
+		{FromVersion: 0, Blocks: buildBlocks(1)},
 		{FromVersion: 1},
-		{FromVersion: 1, Blocks: []*wire.Block{{Day: 2, Encoding: wire.Block_ROWS}}},
-		{FromVersion: 2, Blocks: []*wire.Block{{Day: 3, Encoding: wire.Block_ROWS}}},
+		{FromVersion: 1, Blocks: buildBlocks(2)},
+		{FromVersion: 2, Blocks: buildBlocks(3)},
 	} {
 		delta.Summary = &wire.Summary{Version: uint64(index + 1), AnnouncedThrough: 1}
 		encoded, err := proto.Marshal(delta)
