@@ -221,6 +221,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Teaching the fault checker the gap rules, comparisons and stored sums](decisions/fault-checker-gaps.md)
 - [The black-box fault checker](decisions/fault-checker.md)
 - [Flaky tests](decisions/flaky-tests.md)
+- [The independent check of 0.5.0](decisions/independent-check.md)
 - [A first deployment from the manual](decisions/manual-trial.md)
 - [Running 1,000 real processes on one machine](decisions/local-cluster.md)
 - [Catching every planted bug in the default run](decisions/planted-bugs.md)
