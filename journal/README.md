@@ -122,6 +122,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [A relay's watermark](decisions/relay-watermark.md)
 - [Flags and late postings after a takeover](decisions/takeover-flags.md)
 - [What a paired store in the fault checker found](decisions/paired-store-checks.md)
+- [Cleared days and sales that wait for evidence](decisions/cleared-days-and-waiting-sales.md)
 - [Work outside the gateway's mutex](decisions/gateway-ingest-speed.md)
 - [A second reading of the signed balance](decisions/signed-balance-review.md)
 - [The signed balance, and its property test](decisions/signed-balance.md)

@@ -263,6 +263,7 @@ func (e *engine) clearGaps(days cell.DayRange) (cleared daySet) {
 	}
 	gaps[wire.Gap_CLEARED_SILENCE].removeAll(gaps[wire.Gap_CLEARED])
 	e.state.ExplainedDays.addAll(cleared)
+	e.state.Recovery.ReopenedDays.remove(days.First, days.Last)
 	e.discardControlTotals(cleared)
 	e.logger.Info("operator cleared gaps", "days", cleared)
 	return cleared

@@ -43,6 +43,8 @@ type recovery struct {
 	Reserves   map[cell.Day]lostReserve `json:"reserves,omitempty"`
 	// OutdatedTotalDays have gained a transaction that may be newer than their control totals.
 	OutdatedTotalDays daySet `json:"outdated_total_days,omitempty"`
+	// ReopenedDays were cleared before one of their transactions entered the balance, and have not been cleared since.
+	ReopenedDays daySet `json:"reopened_days,omitempty"`
 	// UnallocatedDays have sales that have lost their hour and category since the adoption.
 	UnallocatedDays daySet `json:"unallocated_days,omitempty"`
 }
@@ -102,11 +104,13 @@ func (e *engine) belongsInBalance(r, sale *link.Record) bool {
 func (e *engine) addToBalance(r, sale *link.Record) {
 	current := &e.state.Recovery
 	isArrival := current.IsLogApplied && !e.state.Lanes.SettledDays.contains(r.Day)
+	day := r.Day
 	switch r.Kind {
 	case link.KindSale:
-		current.AddEffect(r.Day, toSalesAmounts(r.GetEffect()), isArrival)
+		current.AddEffect(day, toSalesAmounts(r.GetEffect()), isArrival)
 	case link.KindCancellation:
-		current.AddEffect(r.SaleDay, toSalesAmounts(r.GetEffect()), isArrival)
+		day = r.SaleDay
+		current.AddEffect(day, toSalesAmounts(r.GetEffect()), isArrival)
 		current.discardReserve(r, sale)
 	default:
 		saleDay := r.Day
@@ -115,6 +119,9 @@ func (e *engine) addToBalance(r, sale *link.Record) {
 		}
 		current.AddEffect(r.Day, balance.Amounts{Paid: r.SumLines()}, isArrival)
 		current.AddEffect(saleDay, balance.Amounts{Refunds: r.SumLines()}, false)
+	}
+	if e.builder.gaps[wire.Gap_CLEARED].contains(day) {
+		current.ReopenedDays.add(day, day)
 	}
 	if current.IsLogApplied && !r.IsDerived() {
 		current.ArrivalCount++
@@ -148,10 +155,11 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 	e.buffer.SetReplayedReserves(e.listReplayedReserves())
 }
 
-// addWaitingGaps makes gaps of the days with a saved transaction that may not count yet, verified or not.
+// addWaitingGaps makes gaps of the days with a saved transaction that may not count yet, verified or not. A clearing
+// accepts only the transactions that had entered the balance by then.
 func (e *engine) addWaitingGaps() {
 	for _, day := range e.state.Recovery.ListWaitingDays() {
-		if !e.builder.gaps[wire.Gap_CLEARED].contains(day) {
+		if !e.builder.gaps[wire.Gap_CLEARED].contains(day) || e.state.Recovery.ReopenedDays.contains(day) {
 			e.builder.gaps[cmp.Or(e.state.Recovery.Reason, wire.Gap_GATEWAY_REPLACED)].add(day, day)
 		}
 	}
