@@ -33,3 +33,4 @@ A cleared day is now *reopened* when one of its transactions enters the balance,
 The cost: an adoption applies the log again, so an old disk or a rebuild can reopen a cleared day whose log still differs from its cells. The operator clears it again.
 
 `TestWaitingSaleAfterAClearingIsANewGap` failed before the change. This bug caused none of the 36 violations, since the day was cleared again later.
+With the change, 1,000 random recovery histories pass, as does `faultcheck local --pair --seed 9301 --runs 2 --faults 170`, with 365 faults. Seed 9134 was not run again.
