@@ -58,3 +58,30 @@ func TestTakeoversAfterTheLastSalePostNothingLate(t *testing.T) {
 		}
 	}
 }
+
+// An outbox's batch can end between a sale and its void, and a standby releases locally before its first sync.
+func TestReleaseBeforeTheAdoptionKeepsACancelledSaleCancelled(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	saleTime := oneDay + 11*time.Hour
+	s.a.lines = append(s.a.lines, newSales("regular", 20, saleTime)...)
+	s.a.lines = append(s.a.lines, newSale("cancelled", saleTime, 700), newVoid("void", "cancelled", saleTime))
+	s.reportUntil(3*oneDay, s.a, s.b)
+	s.syncAsNewProcess()
+	expected := s.sumCentral(cell.ViewPartition)
+
+	s.replaceDisk(nil)
+	firstBatch := *s.a
+	firstBatch.lines = s.a.lines[:len(s.a.lines)-1]
+	s.deliverThrough(&firstBatch, time.Time{})
+	s.advanceTo(3*oneDay + 2*time.Hour)
+	s.sendThrough(s.a)
+	s.syncAsNewProcess()
+	s.reportUntil(5*oneDay, s.a, s.b)
+	s.settle()
+	s.syncAsNewProcess()
+	if actual := s.sumCentral(cell.ViewPartition); actual != expected {
+		t.Errorf("the central totals are %+v after the takeover, expected %+v", actual, expected)
+	}
+	s.requireGaps("")
+	s.requireUnverifiedDays("")
+}

@@ -20,6 +20,10 @@ func (s linkStore) IsOrphaned(r *link.Record) bool {
 	return r.IsOrphaned(s.log, s.state.Recovery.LogStart)
 }
 
+func (s linkStore) MayBeReplayed(r *link.Record) bool {
+	return s.state.Recovery.mayHold(r) && s.hasLanes(r.Day)
+}
+
 func (s linkStore) AppendRecord(r *link.Record) error { return s.appendRecord(r) }
 func (s linkStore) IsSaleDeleted(r *link.Record) bool { return s.isSaleDeleted(r) }
 func (s linkStore) MayBeAdopted(r *link.Record) bool  { return s.state.Recovery.mayHold(r) }

@@ -11,14 +11,18 @@ import (
 )
 
 // restoreLostLinks derives every link again after log damage. Control totals count only the tills' transactions, so
-// they cannot show that a derived record is lost.
+// they cannot show that a derived record is lost. With lanes, it also derives again each void that refunds a sale of
+// its own day: the outboxes supply a gateway before its first sync, and a release between their batches prevents a
+// cancellation that the adopted cells have.
 func (e *engine) restoreLostLinks() error {
-	if len(e.state.LostRanges) == 0 {
+	isDamaged := len(e.state.LostRanges) > 0
+	if !isDamaged && len(e.store.Lanes) == 0 {
 		return nil
 	}
 	var ids []string
 	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *link.Record) error {
-		if !r.IsDerived() && r.OriginalID != "" {
+		mayCancel := r.Kind == link.KindVoid && r.SaleDay == r.Day && e.hasLanes(r.Day)
+		if r.OriginalID != "" && (isDamaged && !r.IsDerived() || mayCancel) {
 			ids = append(ids, r.OriginalID)
 		}
 		return nil

@@ -4,11 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/storesum/storesum/internal/txlog"
 )
 
-// The limits of one Read. The entry that reaches maxReadBytes is included.
+// The limits of one Read. The entry that reaches maxReadBytes can be included.
 const (
 	maxReadBytes = 512 << 10
 	maxReadCount = 2048
@@ -23,6 +24,7 @@ func (o *Outbox) Read(sequence uint64) (first uint64, entries []Entry, err error
 	collect := func(entry Entry) error {
 		entries, byteCount = append(entries, entry), byteCount+len(entry.Ciphertext)
 		if byteCount >= maxReadBytes || len(entries) == maxReadCount {
+			entries = trimLastBatch(entries)
 			return errReadLimit
 		}
 		return nil
@@ -59,6 +61,18 @@ func (o *Outbox) Read(sequence uint64) (first uint64, entries []Entry, err error
 		err = nil
 	}
 	return first, entries, o.setFailure(err)
+}
+
+// trimLastBatch removes the last entries that one call of Stage can have added, unless those are all. A release between
+// two parts of a till's batch would turn the cancellation of a sale into a refund.
+func trimLastBatch(entries []Entry) []Entry {
+	last := entries[len(entries)-1]
+	for index, entry := range slices.Backward(entries) {
+		if entry.Writer != last.Writer || entry.Time != last.Time {
+			return entries[:index+1]
+		}
+	}
+	return entries
 }
 
 func (o *Outbox) scanEntries(start txlog.Position, visit func(txlog.Position, Entry) error) error {

@@ -21,4 +21,24 @@ The same runs showed that a count alone verified a day, and left its adopted sil
 - An announcement has no cells, so it diverges at a lagging replica, and so can a patch from one after a restore. Both are repaired by manifest. Giving the pending cells a later version would avoid the second,
   but would rewrite the day files at each release. The checker now joins such pushes to the state with the right digest.
 - A manual clock stops in a pause, and was lost during a takeover, so correct sales were `future_time`. The till now sets it before any delivery.
-- The ledger still assumes that a void reaches the gateway together with its sale. An outbox can split them after 2,048 lines, and a release between the two then gives a refund, with the same net sales. No run has shown it.
+- The ledger still assumes that a void reaches the gateway together with its sale. An outbox could split them at the limit of a read, which seed 9132 then showed.
+
+## Seed 9132: a takeover turned a cancellation into a refund
+
+The final check of e90a318b had 454 violations of `exactly_once` and one of `agreement`, all from one sale: one basket too many, and 154,484,515 cents too many in both sales and refunds.
+Net sales were right. The error was permanent, and the days ended exact, with only the caveat of an unallocated replay.
+
+The first guess was the split above at a live gateway, which the manual allows. The versions on the wire refute it: the refund appeared two months after the sale, at a takeover, on the last day of the sale's group.
+The new gateway took the outboxes' replay for 1.3 s before its first sync. The sale was line 1,986 of the store, near the 512 KiB limit of a read, and its void was five lines later. That a batch ended there is inferred, since no batch is logged.
+A local release between two such batches saves the void as a refund. That release never leaves, but the adoption applied the log with its decision, and the balance corrected the right cells by it.
+`TestReleaseBeforeTheAdoptionKeepsACancelledSaleCancelled` gives the same symptom with these steps.
+
+| Option | Result |
+|---|---|
+| Let the checker accept either form | Rejected: a takeover changed the gross figures of a closed, exact day that was right. |
+| No release while a lane is in a backlog | Not built: one broken lane would hold every release, so it needs a timeout, after which the error returns. |
+| The adoption derives such voids again | Chosen. On a day with lanes, a disk with a log now decides as an empty one does after its adoption. It costs one more scan of the log at an adoption. |
+| A read ends before the last lines with one writer and second | Chosen too, for the live gateway with a backlog. It needs no new format. Only lines that fill a whole read with one writer and second are still split. |
+
+What remains, with the same net sales: a release between two batches of a till gives a refund, as documented, and a later takeover makes that a cancellation.
+A store without lanes is unchanged, so a replay by hand before the first sync can presumably still meet the first case. That was not tested.

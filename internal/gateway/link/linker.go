@@ -39,6 +39,8 @@ type Store interface {
 	IsSaleDeleted(r *Record) bool
 	// MayBeAdopted reports whether cells from before a recovery may hold the effect of r.
 	MayBeAdopted(r *Record) bool
+	// MayBeReplayed reports whether r may be adopted, and an outbox supplies it to every disk.
+	MayBeReplayed(r *Record) bool
 	// IsExpired reports whether the hourly cells of day are gone, so that no refund can revise them.
 	IsExpired(day cell.Day) bool
 	GetCalendar() calendar.Calendar

@@ -190,8 +190,11 @@ func (l *Linker) updateSale(sale *Record, receiptVoidTime int64, now time.Time) 
 	sale = cmp.Or(void.reinstated, sale)
 	due := l.buildSaleVoid(saleID, sale, returns, voidTime, now)
 	isApplied, hasReturns := due == nil, len(listLinesUpTo(returns, voidTime)) > 0
+	// A release before the adoption may never have left this disk, so it must not decide between refund and cancellation.
+	mustCancel := due != nil && due.Kind == KindCancellation && l.store.MayBeReplayed(sale)
 	for _, effect := range void.effects {
-		if !isApplied && effect.hasEffectOf(due) && (effect.Kind != KindCancellation || !hasReturns) {
+		isCancellation := effect.Kind == KindCancellation
+		if !isApplied && effect.hasEffectOf(due) && (isCancellation && !hasReturns || !isCancellation && !mustCancel) {
 			isApplied = true
 			continue
 		}
