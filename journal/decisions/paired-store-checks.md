@@ -42,3 +42,6 @@ A local release between two such batches saves the void as a refund. That releas
 
 What remains, with the same net sales: a release between two batches of a till gives a refund, as documented, and a later takeover makes that a cancellation.
 A store without lanes is unchanged, so a replay by hand before the first sync can presumably still meet the first case. That was not tested.
+
+With both changes, the 1,000 random histories from seed 840000 pass, and 299 of the 300 failover histories.
+Seed 840298 fails `flag_after_whole_replay` with and without them: days 5 to 8, which a late posting joins, keep a gap and a flag. It shows no wrong figure, and its cause was not investigated.
