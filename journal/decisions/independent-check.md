@@ -62,7 +62,7 @@ The recorder's own mistakes:
 | 9103, 9111 | Two or three unverified days without a cause | Checker. A fenced gateway's report extends through late postings, and the window starts from there. The same holds for seed 1044's. With that, the saved histories have a cause for every caveat. |
 | 9112 | Answers had 13 baskets more than the model. | Checker. It joined a patch to an announcement, which the replica had joined to a later version. The saved history now passes. |
 | 9132 | The paired store had one basket more, and 154,484,515 cents more in both sales and refunds. | Product. A release preceded a new gateway's adoption, so a void that should cancel its sale counted as a refund. Net sales were right. The first guess, an outbox that split the two, was wrong. [Fixed](paired-store-checks.md). |
-| 9134 | A cleared, unverified day lacked one basket for one version. | Product. A lone late sale with a negative total went to a second gateway. After its replay it waited for control totals, as a negative correction of an unproven day, and the clearing had ended the gap. No answer was exact. |
+| 9134 | A cleared, unverified day lacked one basket for one version. | Product. A lone late sale with a negative total went to a second gateway. After its replay it waited for control totals, as a negative correction of an unproven day, and the clearing had ended the gap. No answer was exact. It is [partly fixed](cleared-days-and-waiting-sales.md), and a known issue. |
 
 In the recorder's runs, no till waited over 5.5 s, with faults of up to 5 s. Aggregators were ready within 3.4 s of a round's end, and a repair took 12.6 to 12.9 s with `replace_after: 12s`.
 During the upgrade, the other aggregators answered all 4,739 queries.
