@@ -45,3 +45,7 @@ A store without lanes is unchanged, so a replay by hand before the first sync ca
 
 With both changes, the 1,000 random histories from seed 840000 pass, and 299 of the 300 failover histories.
 Seed 840298 fails `flag_after_whole_replay` with and without them: days 5 to 8, which a late posting joins, keep a gap and a flag. It shows no wrong figure, and its cause was not investigated.
+
+One run of seed 9132 on 430c62ee, with all four flags and 150 faults, ended with the paired store in agreement. A seed does not fix the timing, so that is weak evidence for the fix.
+The run still failed, with 18 violations each of `exactly_once` and `missing_sales`. The six that its report shows are of S6, which has no lanes: a cleared, unverified day had one basket too few and too many cents.
+That is the symptom of [seed 9134](cleared-days-and-waiting-sales.md), which is open. Its cause was not traced in this run.
