@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -22,6 +23,15 @@ func TestRandomFailoversKeepEveryProperty(t *testing.T) {
 		}
 		t.Errorf("seed %d: %v", seed, err)
 	})
+}
+
+func TestReplayEndsTheFlagsOfDaysThatALatePostingJoins(t *testing.T) {
+	if knownbug.ExpectFailure(t, "flag_after_whole_replay") {
+		return
+	}
+	if err := newFailoverRunner(840298, nil).runHistory(); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // observePush checks the increments that an aggregator can compute from pushes, whether or not it saves them.
