@@ -59,4 +59,4 @@ Another reader (a model) read the first one's changes for [the limits](inherent-
 | 22dc27cd moves the demo's failover 30 hours earlier. | Yes | No check changed, and the flag that it avoids is documented. With a history of under 42 hours, the failover precedes every sale. |
 
 That reader also read the changes from f149b4ce to e90a318b in group sums, scans, sub-queries, coverage, the change feed's buffers and tables, the gateway, its uplink and the relay, and found no other defect.
-That was a reading, with no fault run. It left out the packages and the sign-in protocol. In the table of sign-outs and store lists it found [one open bug](single-sign-on.md#sign-out), which is older. The two fixes above have had no second reader.
+That was a reading, with no fault run. It left out the packages and the sign-in protocol. In the table of sign-outs and store lists it found [an older bug](single-sign-on.md#sign-out), and fixed it. The two fixes above have had no second reader.

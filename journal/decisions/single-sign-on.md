@@ -31,8 +31,8 @@ so the sign-in first moves to one that responds.
 
 The first version let only an empty node discount its own vote. Writing the test of a lost disk showed that an outdated peer still counted it, and so missed a confirmed write.
 
-Still open: the file records that its replica has caught up, so an old copy of a disk votes at once. A second reader (a model) found that, and it has a marked test.
-Ignoring that record at each start should fix it. Sessions would then get 503 after a restart while another of three aggregators is down, although shards still answer after an exclusion. That was not tried.
+The second version trusted its saved record of having caught up, so an old copy of a disk voted at once. A second reader (a model) found that.
+Each start now ignores that record. The cost: sessions and store lists get 503 after a restart while another of three aggregators is down, although shards still answer after an exclusion.
 
 ## Provider in the tests
 

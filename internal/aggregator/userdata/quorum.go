@@ -80,7 +80,7 @@ func listVoters(catalog *chain.Catalog) map[string]bool {
 }
 
 // exchangeEntries sends entries to every peer and merges their replies. It returns after those of a majority of the
-// voters. A replica without its file may have lost writes that it had confirmed, so it counts only for other such
+// voters. A replica that has just started may have lost writes that it had confirmed, so it counts only for other such
 // replicas, as in a new chain, until it has read from a majority without itself.
 func (t *Table) exchangeEntries(entries Entries) error {
 	start, catalog, state, ownID := time.Now(), t.node.GetCatalog(), t.state.Load(), t.node.GetID()

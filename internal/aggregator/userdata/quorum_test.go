@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -88,9 +87,6 @@ func TestConfirmedWriteSurvivesALostDiskAndARestart(t *testing.T) {
 
 // See journal/decisions/single-sign-on.md#sign-out.
 func TestOldDiskAndOutdatedReplicaAreNoMajority(t *testing.T) {
-	if knownbug.ExpectFailure(t, `replica a is confirmed as current without the write`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		tables, pathA, snapshotPath := &sync.Map{}, t.TempDir(), t.TempDir()
 		a, b, c := openTable(t, tables, "a", pathA), openTable(t, tables, "b", t.TempDir()),
@@ -105,8 +101,15 @@ func TestOldDiskAndOutdatedReplicaAreNoMajority(t *testing.T) {
 		tables.Clear()
 		tables.Store("c", c)
 		a = openTable(t, tables, "a", snapshotPath)
-		if a.ConfirmCurrent() == nil && a.GetEntries()["key"] == nil {
-			t.Error("replica a is confirmed as current without the write")
+		requireOutcome(t, a.ConfirmCurrent(), false)
+		requireOutcome(t, c.ConfirmCurrent(), false)
+
+		tables.Store("b", b)
+		for _, table := range []*Table{a, c} {
+			requireOutcome(t, table.ConfirmCurrent(), true)
+			if table.GetEntries()["key"] == nil {
+				t.Errorf("replica %s is confirmed as current without the write", table.node.GetID())
+			}
 		}
 	})
 }

@@ -75,6 +75,7 @@ func Open(node Node, dataDirectory string, logger *slog.Logger) (*Table, error) 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(err, directory.Close())
 	}
+	saved.HasCaughtUp = false // The disk may be an old copy.
 	t.state.Store(saved)
 	t.confirmTime.Store(new(time.Time))
 	return t, nil
