@@ -57,6 +57,10 @@ Another reader (a model) read the first one's changes for [the limits](inherent-
 | Sixteen marked tests pin a limit. | Yes | Each asserts today's result. Each of the seven unflagged limits also has a test of a remedy, though the relay's runs two copies and not control totals. Several names still state the opposite of their assertion. |
 | The arguments for the seven unflagged limits. | Six hold | That of `bounds_from` was false for a gateway that was never restored, and e90a318b narrows the limit. The Go clients of 0.3.0 and 0.4.0 do decode the same type and set no user agent, so no reply can fail only the first. |
 | 22dc27cd moves the demo's failover 30 hours earlier. | Yes | No check changed, and the flag that it avoids is documented. With a history of under 42 hours, the failover precedes every sale. |
+| The checker joins a patch from an announcement to a later version with cells (seed 9112). | Yes | It changes the model's base, and relaxes no check. |
+| It extends a fenced gateway's lost days over linked days (seeds 9103, 9111 and 1044). | Looser, and right | It follows `getUnackedDays`, and widens only the days that may be flagged. |
+| 1559285d makes a later waiting sale of a cleared day a new gap. | Yes, by reading | It only adds a gap, which a second clearing ends. |
+| bdfcd605 derives a same-day void again at an adoption with lanes. | Yes, by reading | The disk then derives what an empty one would from the same replay. A trimmed read of the outbox keeps at least one entry. |
 
 That reader also read the changes from f149b4ce to e90a318b in group sums, scans, sub-queries, coverage, the change feed's buffers and tables, the gateway, its uplink and the relay, and found no other defect.
 That was a reading, with no fault run. It left out the packages and the sign-in protocol. In the table of sign-outs and store lists it found [an older bug](single-sign-on.md#sign-out), and fixed it. The two fixes above have had no second reader.
