@@ -92,3 +92,8 @@ Avoiding one for the whole drain would take over 5 GiB of headroom, which we did
 - **Ingest as a separate process.** The barrier's mean was 5 to 6 ms, and 16 to 33 among the slowest pages, but with 83% or more of the cores in use. Its p99 with spare cores was not measured. A process would take the gateways' connections out of the pages' collections.
 - **A cache of panels.** At the storm's peak nearly every page has new versions, and that peak sets the rate.
 - **Pushes in order of shard** was our first idea, and already existed.
+
+## The published runs
+
+We took the runs at 992 pages a second to mean that 900 would hold, and chose 898 and 1,000 for the published series. Both missed in all three runs, on a host where c5e1586 was also 1.5 to 2.5 times slower than before.
+The slow pages had queued for 250 to 900 ms. A second series held 612 and 759. Time ran out before the two commits could alternate, so a regression after `068eaa0d` is not excluded. That comparison is the first thing to run.
