@@ -58,4 +58,7 @@ and 5.3, 3.6 and 3.5 s after, so the goal is still missed. The later commit also
 
 **Saving without parsing again.** The command and each aggregator parsed every store entry again for each copy of the catalog that they saved. Without that, the command took 2.3 s instead of 3.3 on a loaded machine without stores.
 
+**Parsing the chain file while the directory opens.** On the idle machine, alternating, the command took 3.2, 1.9 and 1.9 s without that change, and 2.3, 1.9 and 1.7 s with it. Every store had the catalog after 4.1, 2.9 and 2.7 s, and after 3.3, 2.7 and 2.7 s.
+So the saving without parsing made the gain, and this change's own is within the noise. The pages' p99 is 220 to 290 ms meanwhile.
+
 **Tried and reverted: keeping the query layout when only store names change.** A profile showed a fifth of an aggregator's CPU preparing its sums again. With the layout kept, three runs took 3.9, 4.1 and 6.5 s, which is no gain. The pages' p99 was 614 to 801 ms, against 151 to 234 ms before and 104 to 144 ms after the revert. The cause was not traced. An edit of tokens or replicas keeps the layout too, and was not measured.

@@ -77,3 +77,10 @@ During the upgrade, the other aggregators answered all 4,739 queries.
 These rest on the project's own tests: sign-in, estimates, the PostgreSQL feed, exports and the dashboard, imports and watched directories, `--trust-peer-silence`, power loss and full disks, system clocks,
 and the delay of live stores in a storm. Seven stores fill no queue, so pacing and load steering were seen only as changing no answer.
 The recorder read no sync message: it checked the cells' stated shopper counts, and searched the aggregators' files, all logs and the feed for ids. The fault checker checks the messages.
+
+## After the last fixes
+
+At 40b5cc97, the recorder passed 4 runs with 1,675 faults and 165,982 answers, and caught its 10 planted errors in each. Its rolling upgrade from c5e1586 passed too.
+
+The fault checker passed 11 of 12 runs on seeds from 9201, which have 1,967 of the 2,144 faults. Seed 9233 had one `UNALLOCATED_REPLAY` caveat without a modelled cause, and no wrong figure.
+Three late sales of that day went to the lost disk, so the model is probably one day short. That is not confirmed. The goal of 2,000 faults without a violation is missed.
