@@ -908,6 +908,7 @@ components:
         chain_revision: {type: integer}
         placement_number: {type: integer}
         gateway_session_count: {type: integer}
+        slow: {type: boolean, description: The node sends queries and gateways to the other replicas.}
         peers:
           type: array
           items:
