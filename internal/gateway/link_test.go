@@ -192,7 +192,6 @@ func (s *testStore) requireBoundedWork(transactions ...simulate.Transaction) {
 }
 
 func TestVoidOfManyPartsTakesLinearTime(t *testing.T) {
-	t.Parallel()
 	s := newTestStore(t)
 	receipt := []simulate.Transaction{newSale("s", 0, 1), newVoid("v", "s", 0)}
 	for number := 2; number <= 10_000; number++ {
