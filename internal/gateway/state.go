@@ -9,7 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/txlog"
 )
 
-const stateVersion = 8
+const stateVersion = 9
 
 // checkpointState is the part of a checkpoint that the transactions after it bring up to date.
 type checkpointState struct {
@@ -86,7 +86,9 @@ func (e *engine) upgradeState() error {
 			return err
 		}
 	}
-	e.upgradeRecovery()
+	if e.state.Version <= 7 {
+		e.upgradeRecovery()
+	}
 	e.state.Version, e.needsCheckpoint = stateVersion, true
 	return nil
 }
