@@ -9,8 +9,10 @@ import (
 
 const (
 	// CatalogFormat is the newest version of the encoding in docs/internals/formats/catalog.md. Earlier ones lack some
-	// fields.
-	CatalogFormat = 7
+	// fields. An update states it only while a reader must not ignore them; see Placement.HasMerge.
+	CatalogFormat = 8
+	// accessFormat is the version that adds UserSections, and the limits of tokens.
+	accessFormat = 7
 	// SignedFormat is the first signed version. A catalog keeps it until it needs a field of a later one.
 	SignedFormat = 6
 	// MaxCatalogBytes is the largest encoded catalog.

@@ -12,7 +12,7 @@ func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped := *c
 	scoped.Stores = []Store{*c.GetStore(code)}
 	scoped.StoreGroups, scoped.AnalystTokens, scoped.Certificates, scoped.IsCentralMissing = nil, nil, nil, false
-	scoped.OmittedPromises, scoped.UserSections = nil, UserSections{}
+	scoped.OmittedPromises, scoped.UserSections, scoped.RevokedUserDigests = nil, UserSections{}, nil
 	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone calendar.TimeZone) bool {
 		return !scoped.Stores[0].Calendar.UsesTimeZone(zone.Name)
 	})
@@ -32,13 +32,17 @@ func (c *Catalog) ProjectFormat5() *Catalog {
 	projected.Format, projected.Currency, projected.Format6Sections = SignedFormat-1, "", Format6Sections{}
 	projected.BoundsFrom, projected.UserSections = 0, UserSections{}
 	projected.AnalystTokens = slices.DeleteFunc(projected.AnalystTokens, AnalystToken.needsFormat7)
-	projected.Placement.Replaced = nil
+	projected.Placement.Replaced, projected.RevokedUserDigests = nil, nil
+	for code := range projected.Placement.Shards {
+		projected.Placement.Shards[code].IsMerge = false
+	}
 	for index := range projected.Aggregators {
 		projected.Aggregators[index].Spare = false
 	}
 	for index := range projected.Stores {
 		store := &projected.Stores[index]
 		store.OwnClosures, store.IsMissing, store.TillsRetry, store.Lanes = nil, false, false, nil
+		store.Retirement = Retirement{}
 	}
 	return projected
 }
@@ -49,7 +53,7 @@ func (c *Catalog) UpgradeFormat() error {
 	previousFormat := c.Format
 	c.Format = max(c.Format, SignedFormat)
 	if c.SignIn != nil || len(c.RevokedUsers) > 0 || slices.ContainsFunc(c.AnalystTokens, AnalystToken.needsFormat7) {
-		c.Format = CatalogFormat
+		c.Format = accessFormat
 	}
 	if previousFormat >= SignedFormat {
 		return nil

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -37,6 +38,35 @@ type SignInGroup struct {
 type UserRevocation struct {
 	User string    `json:"user"` // A name or a subject.
 	Time time.Time `json:"time"`
+}
+
+// UserRevocationDigest is a UserRevocation without the name, for a header, which every gateway holds.
+type UserRevocationDigest struct {
+	Digest          string `json:"digest"`
+	UnixNanoseconds int64  `json:"unix_nanoseconds"`
+}
+
+// ComputeDigest ignores the letter case of User.
+func (r UserRevocation) ComputeDigest(chainID string) UserRevocationDigest {
+	return UserRevocationDigest{HashToken(chainID + "\n" + strings.ToLower(r.User)), r.Time.UnixNano()}
+}
+
+// MatchesUserDigest reports whether one of digests ends a sign-in at issueTime of the user with one of names.
+func MatchesUserDigest(digests []UserRevocationDigest, chainID string, issueTime time.Time, names ...string) bool {
+	return slices.ContainsFunc(digests, func(revoked UserRevocationDigest) bool {
+		revocationTime := time.Unix(0, revoked.UnixNanoseconds)
+		return !issueTime.After(revocationTime) && slices.ContainsFunc(names, func(name string) bool {
+			return UserRevocation{name, revocationTime}.ComputeDigest(chainID) == revoked
+		})
+	})
+}
+
+// ListUserDigests returns the digest of each of RevokedUsers.
+func (c *Catalog) ListUserDigests() (digests []UserRevocationDigest) {
+	for _, revocation := range c.RevokedUsers {
+		digests = append(digests, revocation.ComputeDigest(c.ChainID))
+	}
+	return digests
 }
 
 // GetSessionLifetime returns 0 for an invalid value.

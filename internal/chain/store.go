@@ -54,6 +54,16 @@ type Store struct {
 	// IsMissing marks a store whose current entry was lost. It has the id of an earlier entry, or a placeholder; see
 	// HasPlaceholderID. It has no dates or closures, so it is expected on every day.
 	IsMissing bool `json:"is_missing,omitempty"`
+	// Retirement is zero unless the operator has stated that the store gets no further version.
+	Retirement Retirement `json:"retirement,omitzero"`
+}
+
+// Retirement is the signed record that a store has no gateway. Readmitting the store ends it.
+type Retirement struct {
+	// Revision is that of the catalog which the retiring edit changed. It tells two retirements of a store apart.
+	Revision uint64 `json:"revision"`
+	// IsPurged means that the store has never traded, so that no answer expects it.
+	IsPurged bool `json:"is_purged,omitempty"`
 }
 
 // FormatPlaceholderID returns the id of a store of which only the code is known.

@@ -145,6 +145,8 @@ func (c *Catalog) validatePlacement() error {
 	for code, shard := range c.Placement.Shards {
 		if len(shard.Replicas) == 0 {
 			return fmt.Errorf("shard %d has no replicas", code)
+		} else if shard.IsMerge && len(shard.Next) == 0 {
+			return fmt.Errorf("shard %d has is_merge without next", code)
 		}
 		for _, ids := range [][]string{shard.Replicas, shard.Next} {
 			for index, id := range ids {

@@ -80,6 +80,7 @@ func listFileValues(catalog *chain.Catalog) fileValues {
 	}
 	values["replace_after"] = catalog.FormatReplaceAfter()
 	settings := *catalog
+	settings.RevokedUserDigests = nil
 	settings.Format, settings.Revision, settings.Format6Sections = 0, 0, chain.Format6Sections{}
 	settings.Stores, settings.Products, settings.Regions, settings.Departments = nil, nil, nil, nil
 	settings.StoreGroups, settings.Aggregators, settings.TimeZones, settings.Placement = nil, nil, nil, chain.Placement{}

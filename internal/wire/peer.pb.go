@@ -75,7 +75,7 @@ func (x Exclusion_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Exclusion_Phase.Descriptor instead.
 func (Exclusion_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8, 0}
+	return file_peer_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // RepairRequest fails at a node with another placement.
@@ -733,9 +733,15 @@ type Status struct {
 	// The time that the sender needs to hear from a quorum, rounded up. 0 means unknown.
 	DelayMs uint32 `protobuf:"varint,7,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// Queries should prefer other replicas, and writes need not wait for the sender.
-	IsSlow        bool `protobuf:"varint,8,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSlow bool `protobuf:"varint,8,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// Set if it changed in the interval. It replaces the earlier list.
+	FormerStores *FormerStores `protobuf:"bytes,9,opt,name=former_stores,json=formerStores,proto3" json:"former_stores,omitempty"`
+	// The shards of the receiver's former_stores for which the sender is ready, with every state at least as new.
+	CopiedShards []uint32 `protobuf:"varint,10,rep,packed,name=copied_shards,json=copiedShards,proto3" json:"copied_shards,omitempty"`
+	// The sender has not yet proved, since its start, that its catalog has every acknowledged edit.
+	IsCatalogUnrecovered bool `protobuf:"varint,11,opt,name=is_catalog_unrecovered,json=isCatalogUnrecovered,proto3" json:"is_catalog_unrecovered,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -824,6 +830,73 @@ func (x *Status) GetIsSlow() bool {
 	return false
 }
 
+func (x *Status) GetFormerStores() *FormerStores {
+	if x != nil {
+		return x.FormerStores
+	}
+	return nil
+}
+
+func (x *Status) GetCopiedShards() []uint32 {
+	if x != nil {
+		return x.CopiedShards
+	}
+	return nil
+}
+
+func (x *Status) GetIsCatalogUnrecovered() bool {
+	if x != nil {
+		return x.IsCatalogUnrecovered
+	}
+	return false
+}
+
+// FormerStores lists the states that the sender keeps of the receiver's stores, of which the sender is no replica.
+type FormerStores struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has only store, epoch, version and promised_epoch.
+	Entries       []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerStores) Reset() {
+	*x = FormerStores{}
+	mi := &file_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerStores) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerStores) ProtoMessage() {}
+
+func (x *FormerStores) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerStores.ProtoReflect.Descriptor instead.
+func (*FormerStores) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FormerStores) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // ReplicaState is the rarely changing part of a replica's protocol state. It is also the payload of the file "replica".
 type ReplicaState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -841,7 +914,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +926,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +939,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaState) GetExclusions() []*Exclusion {
@@ -912,7 +985,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +997,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1010,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Exclusion) GetShard() uint32 {
@@ -991,7 +1064,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1076,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1089,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetStore() uint32 {
@@ -1102,7 +1175,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1187,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1200,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fetch) GetStore() uint32 {
@@ -1171,7 +1244,7 @@ type RegisterReport_Record struct {
 
 func (x *RegisterReport_Record) Reset() {
 	*x = RegisterReport_Record{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1256,7 @@ func (x *RegisterReport_Record) String() string {
 func (*RegisterReport_Record) ProtoMessage() {}
 
 func (x *RegisterReport_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1375,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11known_incarnation\x18\x02 \x01(\x06R\x10knownIncarnation\x12%\n" +
-	"\x0eknown_sequence\x18\x03 \x01(\x04R\rknownSequence\"\xa9\x02\n" +
+	"\x0eknown_sequence\x18\x03 \x01(\x04R\rknownSequence\"\xc4\x03\n" +
 	"\x06Status\x12#\n" +
 	"\rfrom_sequence\x18\x01 \x01(\x04R\ffromSequence\x12\x1f\n" +
 	"\vto_sequence\x18\x02 \x01(\x04R\n" +
@@ -1312,7 +1385,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x11probe_incarnation\x18\x05 \x01(\x06R\x10probeIncarnation\x12/\n" +
 	"\x05state\x18\x06 \x01(\v2\x19.storesum.v1.ReplicaStateR\x05state\x12\x19\n" +
 	"\bdelay_ms\x18\a \x01(\rR\adelayMs\x12\x17\n" +
-	"\ais_slow\x18\b \x01(\bR\x06isSlow\"\x90\x03\n" +
+	"\ais_slow\x18\b \x01(\bR\x06isSlow\x12>\n" +
+	"\rformer_stores\x18\t \x01(\v2\x19.storesum.v1.FormerStoresR\fformerStores\x12#\n" +
+	"\rcopied_shards\x18\n" +
+	" \x03(\rR\fcopiedShards\x124\n" +
+	"\x16is_catalog_unrecovered\x18\v \x01(\bR\x14isCatalogUnrecovered\"<\n" +
+	"\fFormerStores\x12,\n" +
+	"\aentries\x18\x01 \x03(\v2\x12.storesum.v1.EntryR\aentries\"\x90\x03\n" +
 	"\fReplicaState\x126\n" +
 	"\n" +
 	"exclusions\x18\x01 \x03(\v2\x16.storesum.v1.ExclusionR\n" +
@@ -1379,7 +1458,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_peer_proto_goTypes = []any{
 	(Exclusion_Phase)(0),          // 0: storesum.v1.Exclusion.Phase
 	(*RepairRequest)(nil),         // 1: storesum.v1.RepairRequest
@@ -1389,59 +1468,62 @@ var file_peer_proto_goTypes = []any{
 	(*RegisterReport)(nil),        // 5: storesum.v1.RegisterReport
 	(*Probe)(nil),                 // 6: storesum.v1.Probe
 	(*Status)(nil),                // 7: storesum.v1.Status
-	(*ReplicaState)(nil),          // 8: storesum.v1.ReplicaState
-	(*Exclusion)(nil),             // 9: storesum.v1.Exclusion
-	(*Entry)(nil),                 // 10: storesum.v1.Entry
-	(*Fetch)(nil),                 // 11: storesum.v1.Fetch
-	nil,                           // 12: storesum.v1.RepairReport.SilenceMillisecondsEntry
-	(*RegisterReport_Record)(nil), // 13: storesum.v1.RegisterReport.Record
-	nil,                           // 14: storesum.v1.ReplicaState.ConflictsEntry
-	nil,                           // 15: storesum.v1.ReplicaState.IncarnationsEntry
-	(*Delta)(nil),                 // 16: storesum.v1.Delta
-	(*Manifest)(nil),              // 17: storesum.v1.Manifest
-	(*Conflict)(nil),              // 18: storesum.v1.Conflict
-	(*Fragment)(nil),              // 19: storesum.v1.Fragment
-	(*FleetRequest)(nil),          // 20: storesum.v1.FleetRequest
-	(*UserData)(nil),              // 21: storesum.v1.UserData
-	(*Progress)(nil),              // 22: storesum.v1.Progress
-	(*FleetReply)(nil),            // 23: storesum.v1.FleetReply
+	(*FormerStores)(nil),          // 8: storesum.v1.FormerStores
+	(*ReplicaState)(nil),          // 9: storesum.v1.ReplicaState
+	(*Exclusion)(nil),             // 10: storesum.v1.Exclusion
+	(*Entry)(nil),                 // 11: storesum.v1.Entry
+	(*Fetch)(nil),                 // 12: storesum.v1.Fetch
+	nil,                           // 13: storesum.v1.RepairReport.SilenceMillisecondsEntry
+	(*RegisterReport_Record)(nil), // 14: storesum.v1.RegisterReport.Record
+	nil,                           // 15: storesum.v1.ReplicaState.ConflictsEntry
+	nil,                           // 16: storesum.v1.ReplicaState.IncarnationsEntry
+	(*Delta)(nil),                 // 17: storesum.v1.Delta
+	(*Manifest)(nil),              // 18: storesum.v1.Manifest
+	(*Conflict)(nil),              // 19: storesum.v1.Conflict
+	(*Fragment)(nil),              // 20: storesum.v1.Fragment
+	(*FleetRequest)(nil),          // 21: storesum.v1.FleetRequest
+	(*UserData)(nil),              // 22: storesum.v1.UserData
+	(*Progress)(nil),              // 23: storesum.v1.Progress
+	(*FleetReply)(nil),            // 24: storesum.v1.FleetReply
 }
 var file_peer_proto_depIdxs = []int32{
-	12, // 0: storesum.v1.RepairReport.silence_milliseconds:type_name -> storesum.v1.RepairReport.SilenceMillisecondsEntry
+	13, // 0: storesum.v1.RepairReport.silence_milliseconds:type_name -> storesum.v1.RepairReport.SilenceMillisecondsEntry
 	6,  // 1: storesum.v1.PeerMessage.probe:type_name -> storesum.v1.Probe
 	7,  // 2: storesum.v1.PeerMessage.status:type_name -> storesum.v1.Status
-	16, // 3: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
-	11, // 4: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
-	16, // 5: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
+	17, // 3: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
+	12, // 4: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
+	17, // 5: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
 	5,  // 6: storesum.v1.PeerMessage.register_report:type_name -> storesum.v1.RegisterReport
-	16, // 7: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
-	13, // 8: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
-	13, // 9: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
-	10, // 10: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
-	8,  // 11: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
-	9,  // 12: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
-	14, // 13: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
-	15, // 14: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
-	0,  // 15: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
-	17, // 16: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
-	18, // 17: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
-	4,  // 18: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
-	19, // 19: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
-	3,  // 20: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
-	20, // 21: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
-	1,  // 22: storesum.v1.Peer.CallRepair:input_type -> storesum.v1.RepairRequest
-	21, // 23: storesum.v1.Peer.ExchangeUserData:input_type -> storesum.v1.UserData
-	3,  // 24: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
-	22, // 25: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
-	3,  // 26: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
-	23, // 27: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
-	2,  // 28: storesum.v1.Peer.CallRepair:output_type -> storesum.v1.RepairReport
-	21, // 29: storesum.v1.Peer.ExchangeUserData:output_type -> storesum.v1.UserData
-	24, // [24:30] is the sub-list for method output_type
-	18, // [18:24] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 7: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
+	14, // 8: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
+	14, // 9: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
+	11, // 10: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
+	9,  // 11: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
+	8,  // 12: storesum.v1.Status.former_stores:type_name -> storesum.v1.FormerStores
+	11, // 13: storesum.v1.FormerStores.entries:type_name -> storesum.v1.Entry
+	10, // 14: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
+	15, // 15: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
+	16, // 16: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
+	0,  // 17: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
+	18, // 18: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
+	19, // 19: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
+	4,  // 20: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
+	20, // 21: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
+	3,  // 22: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
+	21, // 23: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
+	1,  // 24: storesum.v1.Peer.CallRepair:input_type -> storesum.v1.RepairRequest
+	22, // 25: storesum.v1.Peer.ExchangeUserData:input_type -> storesum.v1.UserData
+	3,  // 26: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
+	23, // 27: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
+	3,  // 28: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
+	24, // 29: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
+	2,  // 30: storesum.v1.Peer.CallRepair:output_type -> storesum.v1.RepairReport
+	22, // 31: storesum.v1.Peer.ExchangeUserData:output_type -> storesum.v1.UserData
+	26, // [26:32] is the sub-list for method output_type
+	20, // [20:26] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1468,7 +1550,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -66,7 +66,8 @@ func newUserPrincipal(catalog *chain.Catalog, identity *signin.Identity) *Princi
 	} else {
 		principal.denial = refusal.New(refusal.Forbidden, "user %q is in none of the groups of sign_in.groups", identity.Name)
 	}
-	if slices.ContainsFunc(catalog.RevokedUsers, appliesToUser) {
+	if slices.ContainsFunc(catalog.RevokedUsers, appliesToUser) || chain.MatchesUserDigest(catalog.RevokedUserDigests,
+		catalog.ChainID, identity.IssueTime, identity.Subject, identity.Name, principal.Name) {
 		principal.denial = refusal.New(refusal.Unauthorized, "the operator has revoked the sign-in of user %q", identity.Name)
 	}
 	return principal

@@ -1,12 +1,19 @@
 package signed
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/storesum/storesum/internal/chain"
+)
 
 // ListRevocations returns all that the headers of s revoke, and whether it revokes the shared analyst token.
 func (s *Snapshot) ListRevocations() (serials, tokenDigests []string, isSharedTokenRevoked bool) {
 	serials, tokenDigests = s.history.listRevocations()
 	return serials, tokenDigests, s.shared.value.SharedTokenRevoked
 }
+
+// ListUserDigests returns the user revocations of all headers of s.
+func (s *Snapshot) ListUserDigests() []chain.UserRevocationDigest { return s.history.listUserDigests() }
 
 // AddsStoresTo reports whether a header of s that base lacks has added a store.
 func (s *Snapshot) AddsStoresTo(base *Snapshot) bool {

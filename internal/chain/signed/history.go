@@ -35,6 +35,8 @@ type Header struct {
 	// a revocation costs each gateway only a header.
 	RevokedSerials      []string `json:"revoked_serials,omitempty"`
 	RevokedTokenDigests []string `json:"revoked_token_digests,omitempty"`
+	// RevokedUserDigests is the same for users.
+	RevokedUserDigests []chain.UserRevocationDigest `json:"revoked_user_digests,omitempty"`
 }
 
 func (h *Header) changesStore(code chain.StoreCode) bool {
@@ -189,6 +191,13 @@ func (h *history) listRevocations() (serials, tokenDigests []string) {
 		tokenDigests = append(tokenDigests, header.RevokedTokenDigests...)
 	}
 	return listAdditions(nil, serials), listAdditions(nil, tokenDigests) // Two forks can list the same one.
+}
+
+func (h *history) listUserDigests() (digests []chain.UserRevocationDigest) {
+	for _, header := range h.headers {
+		digests = append(digests, header.RevokedUserDigests...)
+	}
+	return listAdditions(nil, digests)
 }
 
 // listOmittedPromises returns, for each store that a merge has added to a branch with a later restore than another

@@ -86,7 +86,7 @@ func extractShared(catalog *chain.Catalog) chain.Catalog {
 	shared.Revision, shared.MinEpoch, shared.RevokedSerials, shared.RevokedTokenDigests = 0, 0, nil, nil
 	shared.Placement, shared.Stores, shared.TimeZones, shared.OmittedPromises = chain.Placement{}, nil, nil, nil
 	shared.StoreGroups, shared.AnalystTokens, shared.Certificates, shared.IsCentralMissing = nil, nil, nil, false
-	shared.UserSections = chain.UserSections{}
+	shared.UserSections, shared.RevokedUserDigests = chain.UserSections{}, nil
 	return shared
 }
 

@@ -130,6 +130,7 @@ func setRevocations(header *Header, ancestors *history, next *chain.Catalog) {
 	earlierSerials, earlierDigests := ancestors.listRevocations()
 	header.RevokedSerials = listAdditions(earlierSerials, next.RevokedSerials)
 	header.RevokedTokenDigests = listAdditions(earlierDigests, tokenDigests)
+	header.RevokedUserDigests = listAdditions(ancestors.listUserDigests(), next.ListUserDigests())
 }
 
 // listChangedEntries returns unsigned entries.

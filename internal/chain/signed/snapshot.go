@@ -150,7 +150,7 @@ func (s *Snapshot) BuildStoreCatalog() (*chain.Catalog, error) {
 		return nil, fmt.Errorf("revision %d lacks the current entry of exactly one store", s.Head().Revision)
 	}
 	catalog := s.ForStore(s.entries[0].store.Code).BuildSections()
-	catalog.Stores = []chain.Store{s.entries[0].store}
+	catalog.Stores, catalog.RevokedUserDigests = []chain.Store{s.entries[0].store}, nil
 	return catalog, catalog.Resolve()
 }
 
@@ -170,6 +170,7 @@ func (s *Snapshot) BuildSections() *chain.Catalog {
 			catalog.AnalystTokens = append(catalog.AnalystTokens, token)
 		}
 	}
+	catalog.RevokedUserDigests = listAdditions(catalog.ListUserDigests(), s.ListUserDigests())
 	return catalog.Clone()
 }
 
@@ -178,6 +179,7 @@ func (s *Snapshot) buildStore(code chain.StoreCode) (chain.Store, error) {
 		store := entry.store
 		if entry.isStale {
 			store.IsMissing, store.Opened, store.Closed, store.OwnClosures, store.Removed = true, nil, nil, nil, false
+			store.Retirement = chain.Retirement{}
 		}
 		return store, nil
 	}

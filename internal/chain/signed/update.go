@@ -132,6 +132,10 @@ func (s *Snapshot) listEditsSince(hash Hash) map[string]bool {
 // startUpdate returns the objects that every holder needs to get from the header held to the head.
 func (s *Snapshot) startUpdate(held *decodedHeader) *Update {
 	update := &Update{Format: chain.SignedFormat}
+	// An aggregator or a command that ignored a merge could cancel it. A gateway, which lacks s.central, may ignore it.
+	if s.central != nil && s.placement.value.HasMerge() {
+		update.Format = chain.CatalogFormat
+	}
 	for _, header := range s.listHeadersSince(held.hash) {
 		update.Headers = append(update.Headers, header.signed)
 	}
@@ -152,8 +156,9 @@ func NewSnapshot(update *Update, key *ecdsa.PublicKey) (*Snapshot, error) {
 // Apply verifies the objects of update, and returns them with those of s that they do not replace. s is nil for a whole
 // update. A nil key skips the signatures, for a holder's own disk. The error is ErrFork if update and s have forked.
 func (s *Snapshot) Apply(update *Update, key *ecdsa.PublicKey) (*Snapshot, error) {
-	if format := cmp.Or(update, &Update{}).Format; format != chain.SignedFormat {
-		return nil, fmt.Errorf("the signed catalog has format %d; this build reads format %d", format, chain.SignedFormat)
+	if format := cmp.Or(update, &Update{}).Format; format != chain.SignedFormat && format != chain.CatalogFormat {
+		return nil, fmt.Errorf("the signed catalog has format %d; this build reads formats %d and %d",
+			format, chain.SignedFormat, chain.CatalogFormat)
 	}
 	var headers []*decodedHeader
 	next := &Snapshot{}
