@@ -48,7 +48,7 @@ func (e *engine) adoptCells(a adoption) error {
 		return err
 	}
 	e.openLedger(a, sums)
-	if err := e.findUnreleasedSlots(); err != nil {
+	if err := cmp.Or(e.findUnreleasedSlots(), e.requireHourlySales()); err != nil {
 		return err
 	}
 	e.state.Recovery.Reserves = e.findLostReserves(a.base)
@@ -101,6 +101,9 @@ func (e *engine) openLedger(a adoption, sums map[cell.Day]balance.Amounts) {
 	for _, day := range slices.Sorted(maps.Keys(sums)) {
 		current.AddCounted(day, sums[day])
 		current.RequireSales(day, e.state.Quarantine.getCertainFootfall(day, sums[day].Footfall))
+		if e.state.Quarantine == nil { // The release that kept a quarantine guessed some refunds.
+			current.RequireRefunds(day, sums[day].Paid.Cents)
+		}
 		current.FirstDay, total = min(current.FirstDay, day), total.Add(sums[day])
 		if _, dayEnd := e.store.Calendar.GetDayBounds(day); a.base.RecordedThrough == 0 { // The first release has none.
 			current.Horizon = max(current.Horizon, dayEnd.Unix()-1)

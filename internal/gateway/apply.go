@@ -15,6 +15,9 @@ func (e *engine) applyRecord(r *link.Record) error {
 	if err != nil {
 		return err
 	}
+	if err := e.matchAdoptedAmounts(r, sale); err != nil {
+		return err
+	}
 	e.state.Magnitude += r.GetMagnitude()
 	e.state.LatestTime = max(e.state.LatestTime, r.Time)
 	e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.Time)

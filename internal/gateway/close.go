@@ -167,10 +167,13 @@ func (e *engine) prepareCloses(days []cell.Day, sent map[cell.Day]ControlTotals,
 	return nil
 }
 
-// findControlDifferences is compareControlTotals, but totals with fewer sales than adopted cells have differ too.
+// findControlDifferences is compareControlTotals, but totals below the adopted sales or refunds differ too.
 func (e *engine) findControlDifferences(day cell.Day, waitingVoidCount int64) map[string]int64 {
-	if count := e.state.Recovery.CountLackingSales(day); count > 0 {
-		return map[string]int64{"footfall": -count}
+	switch shortfall := e.state.Recovery.GetShortfall(day); {
+	case shortfall.SaleCount > 0:
+		return map[string]int64{"footfall": -shortfall.SaleCount}
+	case shortfall.PaidCents > 0:
+		return map[string]int64{"refund_cents": -shortfall.PaidCents}
 	}
 	return e.compareControlTotals(day, waitingVoidCount)
 }

@@ -29,6 +29,8 @@ type recovery struct {
 	SaleDays daySet `json:"sale_days,omitempty"`
 	// UnreleasedSlots has, for some of SaleDays, a bit for each hour of which they hold no sale.
 	UnreleasedSlots map[cell.Day]uint64 `json:"unreleased_slots,omitempty"`
+	// UnmatchedSales counts the sales of the adopted hourly cells that the log lacks, on days with lanes.
+	UnmatchedSales hourlySaleCounts `json:"unmatched_sales,omitempty"`
 	// LogStart is the start of the log at the adoption. A replay may bring the transactions before it again.
 	LogStart txlog.Position `json:"log_start,omitempty"`
 	// IsLogApplied is set once the adoption has applied the log. ArrivalCount counts the balance's transactions since.
@@ -142,6 +144,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			AwaitsReplay: e.hasLanes(day) && !e.state.Lanes.hasClaim(),
 			DeletedSales: toSalesAmounts(deleted.Sales),
 			HasEvidence:  !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
+			IsCovered:    e.state.Lanes.CoveredDays.contains(day),
 			SaleCount:    received.Sales[cell.Footfall] + received.Cancellations.Count,
 			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
 			IsFinal:      isFinal(day), IsDeleted: isDeleted || received.EvictedVoidCount > 0,
@@ -171,7 +174,8 @@ func (e *engine) hasEvidence(day cell.Day, waitingVoidCount int64) bool {
 	if totals := e.state.ControlTotals[day]; totals.canVerify() {
 		return !e.state.Recovery.OutdatedTotalDays.contains(day) && e.compareControlTotals(day, waitingVoidCount) == nil
 	}
-	return e.hasLaneEvidence(day) || !e.hasLossGap(day) && e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
+	return e.hasLaneEvidence(day) && len(e.state.Recovery.UnmatchedSales[day]) == 0 ||
+		!e.hasLossGap(day) && e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
 }
 
 // discardOutdatedEvidence follows a new transaction of day from member.

@@ -13,6 +13,8 @@ type DayFacts struct {
 	HasEvidence bool
 	// AwaitsReplay is set while a replay that needs no operator has yet to end. It can stop between a sale and its void.
 	AwaitsReplay bool
+	// IsCovered is set if every lane has reported the whole day.
+	IsCovered bool
 	// SaleCount counts the log's sales, including the cancelled ones.
 	SaleCount int64
 	// IsFinal is set if the day's refunds can leave in this release.
@@ -130,24 +132,6 @@ func (r *reconciliation) applyDeletions() {
 				r.correctableSince = max(r.correctableSince, day+1)
 			}
 		}
-	}
-}
-
-// applyEvidence refuses evidence that would remove a released sale: a journal and its totals can lack the same till.
-func (r *reconciliation) applyEvidence(g *group) {
-	hasEvidence := func(day cell.Day) bool { return r.getFacts(day).HasEvidence }
-	g.LackingSaleCount = 0
-	if !slices.ContainsFunc(g.UnprovenDays, hasEvidence) {
-		return
-	}
-	lackingCount := g.MinSaleCount
-	for _, day := range g.Days {
-		lackingCount -= r.getFacts(day).SaleCount
-	}
-	if remaining := slices.DeleteFunc(slices.Clone(g.UnprovenDays), hasEvidence); len(remaining) > 0 || lackingCount <= 0 {
-		g.UnprovenDays, r.hasChanged = remaining, true
-	} else {
-		g.LackingSaleCount = lackingCount
 	}
 }
 

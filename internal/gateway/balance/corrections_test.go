@@ -97,7 +97,7 @@ func TestEvidenceWithFewerSalesThanTheCellsIsRefused(t *testing.T) {
 	l.facts[7].SaleCount = 8
 	l.proveDays(7, 7)
 	l.requireResult(nil, 7)
-	if count := l.CountLackingSales(7); count != 2 || l.IsProven(7) {
+	if count := l.GetShortfall(7).SaleCount; count != 2 || l.IsProven(7) {
 		t.Errorf("CountLackingSales=%d IsProven=%t, expected 2 and false", count, l.IsProven(7))
 	}
 }

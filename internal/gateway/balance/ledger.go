@@ -3,7 +3,7 @@
 //
 //  1. For each group of days and each measure, cells + pending + balance = the effects of the log. So once the log is
 //     whole, releasing the balance is exact, whatever was released before.
-//  2. Only evidence proves that the log has a day whole. No sum does.
+//  2. Only evidence proves that the log has a day whole. No sum does, but one below the adopted cells refutes it.
 //  3. A correction of an unproven group lowers neither sales nor refunds paid, since the log may lack transactions.
 //  4. A group that is not unverified counts exactly its transactions, whatever the unproven days hold.
 //  5. The corrections of one call of Reconcile add the same amount to both refund bases.
@@ -52,10 +52,7 @@ type group struct {
 	// UnprovenDays may have transactions that the log lacks.
 	UnprovenDays []cell.Day `json:"unproven_days,omitempty"`
 	Balance      Amounts    `json:"balance,omitzero"`
-	// MinSaleCount is the number of sales that the days are known to have had.
-	MinSaleCount int64 `json:"min_sale_count,omitempty"`
-	// LackingSaleCount is how many of those the log lacks although each day has evidence.
-	LackingSaleCount int64 `json:"lacking_sale_count,omitempty"`
+	requirement
 	// IsFlagged is set while the cells may be wrong, and WasFlagged from then on. The cells of any other group are right
 	// as they are, so a partial replay must not change them.
 	IsFlagged  bool `json:"is_flagged,omitempty"`
@@ -130,12 +127,7 @@ func (l *Ledger) JoinDays(first, second cell.Day) {
 // AddCounted records amounts of day that are in the cells or pending, and have not come from the log.
 func (l *Ledger) AddCounted(day cell.Day, counted Amounts) {
 	g := l.ensureGroup(day)
-	g.Balance = g.Balance.Subtract(counted)
-}
-
-// RequireSales makes the ledger refuse evidence for the group of day unless the log has saleCount more sales of it.
-func (l *Ledger) RequireSales(day cell.Day, saleCount int64) {
-	l.ensureGroup(day).MinSaleCount += saleCount
+	g.Balance, g.SalesExcess = g.Balance.Subtract(counted), g.SalesExcess.Subtract(counted.SelectSales())
 }
 
 // AddEffect records the effect on day of a log record that the adopted cells may hold. isArrival is false for a record
@@ -143,6 +135,7 @@ func (l *Ledger) RequireSales(day cell.Day, saleCount int64) {
 func (l *Ledger) AddEffect(day cell.Day, effect Amounts, isArrival bool) {
 	g := l.ensureGroup(day)
 	g.Balance, g.IsFlagged, g.HasArrival = g.Balance.Add(effect), g.WasFlagged, g.HasArrival || isArrival
+	g.SalesExcess = g.SalesExcess.Add(effect.SelectSales())
 }
 
 // MarkRecorded notes the groups of which the log has a transaction at the adoption, and retention has deleted none.
@@ -235,12 +228,4 @@ func (l *Ledger) ListWaitingDays() (days []cell.Day) {
 		}
 	}
 	return days
-}
-
-// CountLackingSales returns the number of adopted sales for whose lack the evidence of the group of day was refused.
-func (l *Ledger) CountLackingSales(day cell.Day) int64 {
-	if g := l.findGroup(day); g != nil {
-		return g.LackingSaleCount
-	}
-	return 0
 }

@@ -1,0 +1,99 @@
+package balance
+
+// Evidence shows that the log equals some record of the tills. That record can lack what the adopted cells counted: an
+// import, a till, or the hours since a backup. So it proves a group only if the log also accounts for those cells.
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// requirement is the part of a group that compares its log with its adopted cells. No correction changes it.
+type requirement struct {
+	// MinSaleCount is the number of sales that the days are known to have had.
+	MinSaleCount int64 `json:"min_sale_count,omitempty"`
+	// UnmatchedPaidCents is the adopted refunds paid, minus the most that the log's refunds can have added to them.
+	UnmatchedPaidCents int64 `json:"unmatched_paid_cents,omitempty"`
+	// CancellableCents is the most that the log's voids of same-day sales can have added besides.
+	CancellableCents int64 `json:"cancellable_cents,omitempty"`
+	// SalesExcess is the log's sales minus the adopted ones.
+	SalesExcess Amounts `json:"sales_excess,omitzero"`
+	Shortfall
+}
+
+// Shortfall is what the log lacks of the adopted cells of a group although each of its days has evidence.
+type Shortfall struct {
+	SaleCount int64 `json:"lacking_sale_count,omitempty"`
+	PaidCents int64 `json:"lacking_paid_cents,omitempty"`
+}
+
+// RequireSales makes the ledger refuse evidence for the group of day unless the log has saleCount more sales of it.
+func (l *Ledger) RequireSales(day cell.Day, saleCount int64) {
+	l.ensureGroup(day).MinSaleCount += saleCount
+}
+
+// AddNewSale records a sale of day that the adopted cells cannot hold, so that it stands for none of theirs.
+func (l *Ledger) AddNewSale(day cell.Day) {
+	if g := l.findGroup(day); g != nil && g.MinSaleCount > 0 {
+		g.MinSaleCount++
+	}
+}
+
+// RequireRefunds makes the ledger refuse evidence for the group of day unless the log can have paid cents more on it.
+func (l *Ledger) RequireRefunds(day cell.Day, cents int64) {
+	l.ensureGroup(day).UnmatchedPaidCents += cents
+}
+
+// AddPossibleRefund records that the adopted cells may have paid cents on day for a record of the log, even if a void
+// has reversed or replaced that refund since. isCancellable is set for the void of a sale of the same day.
+func (l *Ledger) AddPossibleRefund(day cell.Day, cents int64, isCancellable bool) {
+	switch g := l.findGroup(day); {
+	case g == nil || cents <= 0 || g.UnmatchedPaidCents <= 0:
+	case isCancellable:
+		g.CancellableCents += cents
+	default:
+		g.UnmatchedPaidCents -= cents
+	}
+}
+
+// GetShortfall returns the amounts for whose lack the evidence of the group of day was refused.
+func (l *Ledger) GetShortfall(day cell.Day) Shortfall {
+	if g := l.findGroup(day); g != nil {
+		return g.Shortfall
+	}
+	return Shortfall{}
+}
+
+func (r *reconciliation) applyEvidence(g *group) {
+	hasEvidence := func(day cell.Day) bool { return r.getFacts(day).HasEvidence }
+	g.Shortfall = Shortfall{}
+	if !slices.ContainsFunc(g.UnprovenDays, hasEvidence) {
+		return
+	}
+	remaining := slices.DeleteFunc(slices.Clone(g.UnprovenDays), hasEvidence)
+	if len(remaining) == 0 {
+		g.Shortfall = r.findShortfall(g)
+	}
+	if g.Shortfall == (Shortfall{}) {
+		g.UnprovenDays, r.hasChanged = remaining, true
+	}
+}
+
+func (r *reconciliation) findShortfall(g *group) Shortfall {
+	saleCount, paidCents := g.MinSaleCount, g.UnmatchedPaidCents
+	// If the cells had every lane's sales and the log has the same, they booked no cancellation as a refund.
+	hasSameSales, hasUnknownRefund := g.WasReleased && g.SalesExcess == Amounts{}, false
+	for _, day := range g.Days {
+		facts := r.getFacts(day)
+		saleCount -= facts.SaleCount
+		hasSameSales, hasUnknownRefund = hasSameSales && facts.IsCovered, hasUnknownRefund || facts.HasUnlinkedVoid
+	}
+	switch {
+	case hasUnknownRefund: // No correction of the refunds paid leaves while that void awaits its original.
+		paidCents = 0
+	case !hasSameSales:
+		paidCents -= g.CancellableCents
+	}
+	return Shortfall{SaleCount: max(saleCount, 0), PaidCents: max(paidCents, 0)}
+}

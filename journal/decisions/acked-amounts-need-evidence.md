@@ -1,0 +1,29 @@
+# An acked amount falls only on positive evidence
+
+Independent testers (models) found five ways in which a gateway deleted amounts that the aggregators had acked. Each treated an absence as a fact:
+a replay without a transaction, a directory without a file, a central state without a day. The rule is now that only a void or a negative line lowers an amount.
+
+## Evidence must account for the adopted cells
+
+The old guard compared the log's sales of a day with the adopted footfall. Any sale counted, and refunds had no guard.
+
+| Option | Result |
+|---|---|
+| Refuse every negative correction. | A lost void or coupon would never count, so a clean takeover would end wrong. |
+| Ignore `tills_retry` after a loss. | It flags clean takeovers, and misses an outbox in a till. |
+| Count only sales that the cells can hold. | Chosen. But withheld and cancelled sales still stand for lost ones: a test with 25 cancelled and 20 lost sales stayed exact. |
+| Compare the footfall of each hour too. | Chosen for lanes, whose replay repeats each time exactly. Not for control totals: an export can have other times than the till sent. |
+| Compare net refunds. | A valid void of a return lowers them. |
+| Compare refunds before voids. | Chosen. Each record counts with the most that any order of arrival can have booked for it. |
+
+A cancelled sale may have been a refund in the cells, so it counts toward that bound, and can hide an equal amount of missing refunds.
+It does not count on a closed day that every lane covered and whose sales equal the cells. That is the usual day with an import from before the mark of imports existed.
+
+A refusal keeps the cells and the flag. The cost is a checkpoint entry for each hour that awaits its replay, and one index lookup for each replayed void.
+Totals from tills that lack a service desk's imported returns now differ after a loss, until that import is repeated.
+
+## An absent day is kept or flagged
+
+An adoption replaced all own cells. It now keeps a day that the central state neither has nor lists as exact, if the log cannot produce it again.
+Restoring only its sums, as for deleted days, would lose its hours and categories, and post it late to another day.
+A day that the central state has with fewer sales cannot be merged, since the two may share sales. It becomes a gap.
