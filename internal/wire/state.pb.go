@@ -283,8 +283,12 @@ type Summary struct {
 	// Unix seconds. Until a majority has saved a later value, the writer sends no cell with a transaction that is dated
 	// after this time. 0 if it makes no such promise. Like epoch, it is no part of a version's content.
 	AnnouncedThrough int64 `protobuf:"varint,25,opt,name=announced_through,json=announcedThrough,proto3" json:"announced_through,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set only in an announcement or a partial version, which lacks the cells of some releases with lower numbers.
+	// Ascending: the last version that had all released cells, or 0, and then the announcements and partial versions
+	// between that one and this one. A gateway of 0.5.0 or earlier omits it.
+	BaseVersions  []uint64 `protobuf:"varint,26,rep,packed,name=base_versions,json=baseVersions,proto3" json:"base_versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -448,6 +452,13 @@ func (x *Summary) GetAnnouncedThrough() int64 {
 		return x.AnnouncedThrough
 	}
 	return 0
+}
+
+func (x *Summary) GetBaseVersions() []uint64 {
+	if x != nil {
+		return x.BaseVersions
+	}
+	return nil
 }
 
 // Caveat names the business dates on which the cells of a product do not bound the finer figures. It has no amount.
@@ -1145,7 +1156,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xc0\x06\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xe5\x06\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1167,7 +1178,8 @@ const file_state_proto_rawDesc = "" +
 	"\x06writer\x18\x12 \x01(\x06R\x06writer\x12>\n" +
 	"\x0fsilent_closures\x18\x13 \x03(\v2\x15.storesum.v1.DayRangeR\x0esilentClosures\x12'\n" +
 	"\x0frevisable_since\x18\x14 \x01(\x05R\x0erevisableSince\x12+\n" +
-	"\x11announced_through\x18\x19 \x01(\x03R\x10announcedThrough\"\xe9\x03\n" +
+	"\x11announced_through\x18\x19 \x01(\x03R\x10announcedThrough\x12#\n" +
+	"\rbase_versions\x18\x1a \x03(\x04R\fbaseVersions\"\xe9\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +

@@ -160,6 +160,19 @@ func TestMinVersionsWaitsThenRefuses(t *testing.T) {
 	assertRefusal(t, err, 503, "version_not_reached", `"S1" is at version 2`)
 }
 
+func TestMinVersionsWaitsForTheCellsOfAnAnnouncedRelease(t *testing.T) {
+	t.Parallel()
+	c, query := newLoadedCluster(t, 1)
+	announcement := buildSummary(t, "2027-02-01T00:00:00Z")
+	announcement.BaseVersions = []uint64{0}
+	c.publish(1, announcement, nil)
+	query.MinVersions = map[string]uint64{"S1": 2}
+	c.execute(0, query)
+	query.MinVersions["S1"] = 1
+	_, err := c.nodes[0].Execute(t.Context(), query)
+	assertRefusal(t, err, 503, "version_not_reached", `"S1" is at version 0`)
+}
+
 func TestQueryRetriesAcrossRevisionChange(t *testing.T) {
 	c, query := newLoadedCluster(t, 5)
 	next := c.catalog.Clone()

@@ -102,6 +102,8 @@ func TestRestoreReadsAreBounded(t *testing.T) {
 
 func TestFailedManifestReadIsRefused(t *testing.T) {
 	s := newStalledNode(1)
+	s.now += heartbeatInterval
+	s.node.Tick() // Only a ready replica reads its manifest.
 	s.sendPush(0, nil)
 	s.operations[0](crdt.ErrDiverged)
 	s.operations[1](errors.New("bad sector"))

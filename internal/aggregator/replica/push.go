@@ -49,7 +49,10 @@ func (n *Node) advancePush(s *store, r *request) {
 			})
 		}
 	case r.isDiverged:
-		n.serveManifest(s, r)
+		// An unready replica can lack acked days, and a gateway of 0.5.0 builds its next version on any manifest.
+		if s.local.isReady {
+			n.serveManifest(s, r)
+		}
 	case !s.canWrite():
 	case s.needsNewClaim(head.Epoch):
 		n.refuseRequest(r.session, wire.Refusal_SUPERSEDED, fmt.Sprintf("epoch %d was not granted over the restored state",

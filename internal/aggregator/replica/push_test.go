@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -39,5 +41,24 @@ func TestPushedSummaryIsBounded(t *testing.T) {
 		if checkPush(0, &wire.Delta{Summary: summary}) == nil {
 			t.Errorf("a summary with %s is accepted", name)
 		}
+	}
+}
+
+func TestUnreadyReplicaSendsNoManifest(t *testing.T) {
+	s := newStalledNode(1, "b", "c")
+	f, entries := &repairFixture{s, map[string][]chain.StoreCode{}}, []*wire.Entry{{Ready: true}}
+	f.advanceTime(heartbeatInterval)
+	f.receiveReply("b", entries)
+	s.sendPush(0, nil)
+	s.operations[0](crdt.ErrDiverged)
+	s.requireOperationCount(t, 1)
+
+	for _, peerID := range []string{"c", "b", "c"} {
+		f.receiveReply(peerID, entries)
+	}
+	s.requireOperationCount(t, 2)
+	s.operations[1](nil)
+	if s.findReply(func(reply *wire.AggregatorMessage) bool { return reply.GetDiverged() != nil }) == nil {
+		t.Errorf("the replies of the ready replica are %v, expected a manifest", s.replies)
 	}
 }

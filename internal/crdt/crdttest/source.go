@@ -119,6 +119,16 @@ func (s *Source) HasVersion(version, digest uint64) bool {
 		slices.ContainsFunc(s.unacked, func(r release) bool { return r.version == version && r.digest == digest })
 }
 
+// ReserveVersion implements uplink.PartialSource.
+func (s *Source) ReserveVersion(digest uint64) (uint64, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	reserved := s.state.Summary.GetVersion() + 1
+	s.unacked = append(s.unacked, release{version: reserved, digest: digest})
+	s.commitVersion(s.state, reserved+1, s.state.Summary.GetReleasedThrough(), nil)
+	return reserved, nil
+}
+
 // Rebase implements crdt.Source. Cells that central lacks are discarded.
 func (s *Source) Rebase(minVersion uint64, central *wire.Delta) error {
 	s.mutex.Lock()

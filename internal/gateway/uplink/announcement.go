@@ -6,15 +6,12 @@ package uplink
 
 import (
 	"cmp"
-	"errors"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
-
-// errReplicaMayLag makes the gateway claim a new epoch, whose grant comes from a replica with the majority's state.
-var errReplicaMayLag = errors.New("the replica lacks the last pushed version, which a majority may have")
 
 // AnnouncingSource is a source that may keep the promise of Summary.announced_through.
 type AnnouncingSource interface {
@@ -27,7 +24,7 @@ type AnnouncingSource interface {
 type announcer struct {
 	// announcedThrough is the value that a majority has saved in this epoch, or 0.
 	announcedThrough int64
-	// exposed is the latest summary that an aggregator has seen anyway, or nil.
+	// exposed is the summary of the last push or grant, which an aggregator has seen anyway, or nil.
 	exposed *wire.Summary
 	// sentAnnouncement is the value in the last push, and isSentAnnouncement is set if that push had nothing else new.
 	sentAnnouncement   int64
@@ -52,7 +49,6 @@ func (p *Protocol) announceDelta(delta *wire.Delta) (isReplaced bool, err error)
 		for _, block := range delta.Blocks { // A replica that has the announcement lacks only the days of later versions.
 			block.Version = delta.Summary.Version
 		}
-		p.exposed = proto.CloneOf(delta.Summary)
 		return false, nil
 	}
 	if p.manifest == nil {
@@ -60,16 +56,13 @@ func (p *Protocol) announceDelta(delta *wire.Delta) (isReplaced bool, err error)
 		revision := delta.Summary.ChainRevision
 		delta.Summary, delta.Blocks = proto.CloneOf(cmp.Or(p.exposed, &wire.Summary{})), nil
 		delta.Summary.AnnouncedThrough, delta.Summary.ChainRevision = through, revision
+		delta.Summary.BaseVersions = crdt.ListBaseVersions(p.exposed)
 		delta.Summary.Version, err = source.ReserveVersion(delta.Summary.Digest)
 		return true, err
 	}
 	// The replica lacks the exposed version, which the source cannot read again. The announcement therefore has the
-	// replica's days, and outranks every earlier version: those days must include all that a majority has saved.
-	if !p.isReplicaCurrent {
-		return true, errReplicaMayLag
-	}
-	// They can also be ahead of the exposed version, so only the current summary has their postings, and only the
-	// announced time bounds their transactions.
+	// replica's days. Those can differ from the exposed version's, so only the current summary has their postings, and
+	// only the announced time bounds their transactions.
 	if delta.Summary.RecordedThrough != 0 { // A successor reads 0 as the end of the last day with a cell.
 		delta.Summary.RecordedThrough = through
 	}

@@ -13,23 +13,13 @@ import (
 
 // announcingSource needs an announcement after each call of releaseDay.
 type announcingSource struct {
-	partialSource
-	exposedThrough  int64
-	chainRevision   uint64
-	reservedVersion uint64
-}
-
-func (s *announcingSource) ReserveVersion(digest uint64) (_ uint64, err error) {
-	s.reservedVersion, err = s.partialSource.ReserveVersion(digest)
-	return s.reservedVersion, err
-}
-
-func (s *announcingSource) HasVersion(version, digest uint64) bool {
-	return version == s.reservedVersion || s.partialSource.HasVersion(version, digest)
+	*crdttest.Source
+	exposedThrough int64
+	chainRevision  uint64
 }
 
 func (s *announcingSource) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error) {
-	delta, err := s.partialSource.ReadDelta(fromVersion, manifest)
+	delta, err := s.Source.ReadDelta(fromVersion, manifest)
 	delta.Summary.ChainRevision, delta.Summary.RecordedThrough = s.chainRevision, s.exposedThrough
 	return delta, err
 }
@@ -52,7 +42,7 @@ type replicaPair struct {
 }
 
 func newReplicaPair(t *testing.T) *replicaPair {
-	source := &announcingSource{partialSource: partialSource{&crdttest.Source{}}}
+	source := &announcingSource{Source: &crdttest.Source{}}
 	return &replicaPair{t: t, source: source, protocol: NewProtocol(0, source, 1)}
 }
 
@@ -210,4 +200,47 @@ func TestAnnouncementAtAReplicaAheadOfTheGrantBoundsItsCells(t *testing.T) {
 	r.connected = ahead
 	r.source.releaseDay(3)
 	r.syncSource()
+}
+
+// A replica that has acked on this connection can find damage afterward.
+func TestAnnouncementAtDamagedReplicaKeepsTheCellsOfTheMajority(t *testing.T) {
+	r := newReplicaPair(t)
+	r.source.releaseDay(1)
+	r.syncSource()
+	r.connected = crdt.State{}
+	r.source.releaseDay(2)
+	r.syncSource()
+}
+
+func TestPartialVersionAtEmptyReplicaKeepsTheCellsOfTheMajority(t *testing.T) {
+	r := newReplicaPair(t)
+	for day := range cell.Day(3) {
+		r.source.releaseDay(day + 1)
+	}
+	r.syncSource()
+	r.connected, r.protocol.MaxPushBytes = crdt.State{}, 1
+	r.protocol.Reset()
+	r.syncSource()
+}
+
+func TestAnnouncementsIncludeEachOtherAndNoUnsentRelease(t *testing.T) {
+	r := newReplicaPair(t)
+	r.source.releaseDay(1)
+	r.syncSource()
+	included, unsent := []uint64{r.majority.Summary.Version}, []uint64{}
+	for day := range cell.Day(3) {
+		r.source.releaseDay(day + 2)
+		unsent = append(unsent, r.source.GetSummary().Version)
+		r.deliverReply(r.answerRequest()) // The announcement.
+		included = append(included, r.majority.Summary.Version)
+		for _, version := range slices.Concat(included, unsent) {
+			if actual := crdt.IncludesVersion(r.majority.Summary, version); actual != slices.Contains(included, version) {
+				t.Errorf("IncludesVersion(%v, %d) is %t; the unsent versions are %v", r.majority.Summary, version, actual, unsent)
+			}
+		}
+	}
+	r.syncSource()
+	if !crdt.IncludesVersion(r.majority.Summary, unsent[2]) {
+		t.Errorf("summary %v does not include version %d after the sync", r.majority.Summary, unsent[2])
+	}
 }

@@ -118,7 +118,7 @@ func TestOversizedPushAsksForTheManifestFirst(t *testing.T) {
 	manifest := source.GetManifest()
 	releaseSale(source, 2, 700)
 	protocol := NewProtocol(0, source, 1)
-	protocol.maxPushBytes = 1
+	protocol.MaxPushBytes = 1
 	grantEpoch(t, protocol, &wire.Grant{Epoch: 1})
 	diverged := &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Diverged{Diverged: manifest}}
 	if request, err := exchangeRequest(t, protocol, diverged); err != nil || len(request.GetPush().GetBlocks()) != 0 {

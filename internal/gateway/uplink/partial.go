@@ -3,6 +3,7 @@ package uplink
 import (
 	"fmt"
 
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -13,14 +14,14 @@ type PartialSource interface {
 	ReserveVersion(digest uint64) (uint64, error)
 }
 
-// limitDelta cuts delta, which has the days that differ from p.manifest, to p.maxPushBytes, and reports whether it did.
+// limitDelta cuts delta, which has the days that differ from p.manifest, to p.MaxPushBytes, and reports whether it did.
 // The result is a version of its own, which has the latest days and lists the others as withheld.
 func (p *Protocol) limitDelta(delta *wire.Delta) (isPartial bool, err error) {
 	_, canReserve := p.source.(PartialSource)
 	start := len(delta.Blocks)
 	for byteCount := 0; start > 0; start-- {
 		byteCount += len(delta.Blocks[start-1].Cells)
-		if start < len(delta.Blocks) && byteCount > p.maxPushBytes {
+		if start < len(delta.Blocks) && byteCount > p.MaxPushBytes {
 			break
 		}
 	}
@@ -32,7 +33,11 @@ func (p *Protocol) limitDelta(delta *wire.Delta) (isPartial bool, err error) {
 
 // cutDelta makes delta a version of its own, which lists the days of the blocks before start as withheld.
 func (p *Protocol) cutDelta(delta *wire.Delta, start int) (err error) {
+	if !p.base.hasManifest(p.manifest) {
+		return errReplicaMayLag
+	}
 	summary := delta.Summary
+	summary.BaseVersions = crdt.ListBaseVersions(p.base.summary)
 	if start > 0 {
 		withheld := &wire.DayRange{First: delta.Blocks[0].Day, Last: delta.Blocks[start-1].Day}
 		for _, days := range summary.Withholding {
@@ -40,10 +45,8 @@ func (p *Protocol) cutDelta(delta *wire.Delta, start int) (err error) {
 		}
 		summary.Withholding = []*wire.DayRange{withheld}
 	}
-	delta.Blocks, summary.Digest = delta.Blocks[start:], 0
-	for _, digest := range restoredDays(delta.Blocks).extendManifest(p.manifest).Digests {
-		summary.Digest += digest
-	}
+	delta.Blocks = delta.Blocks[start:]
+	summary.Digest = sumDigests(restoredDays(delta.Blocks).extendManifest(p.manifest))
 	summary.Version, err = p.source.(PartialSource).ReserveVersion(summary.Digest)
 	if err != nil {
 		return fmt.Errorf("reserve a version for %d days: %w", len(delta.Blocks), err)

@@ -11,20 +11,13 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-type partialSource struct{ *crdttest.Source }
-
-func (s partialSource) ReserveVersion(uint64) (uint64, error) {
-	reserved := s.GetSummary().Version + 1
-	return reserved, s.Rebase(reserved+1, nil)
-}
-
 func TestHistoryOverThePushLimitLeavesInParts(t *testing.T) {
-	source, days := partialSource{&crdttest.Source{}}, []cell.Day{1, 2, 3, 4}
+	source, days := &crdttest.Source{}, []cell.Day{1, 2, 3, 4}
 	for _, day := range days {
-		releaseSale(source.Source, day, 500)
+		releaseSale(source, day, 500)
 	}
 	protocol := NewProtocol(0, source, 1)
-	protocol.maxPushBytes = 1
+	protocol.MaxPushBytes = 1
 	grantEpoch(t, protocol, &wire.Grant{Epoch: 1})
 	var central crdt.State
 	for range 2 * len(days) {

@@ -35,8 +35,8 @@ type Protocol struct {
 	store    chain.StoreCode
 	source   crdt.Source
 	claimant uint64
-	// maxPushBytes is the size above which a push is first sent without its blocks, and then in parts.
-	maxPushBytes int
+	// MaxPushBytes is the size above which a push is first sent without its blocks, and then in parts.
+	MaxPushBytes int
 
 	epoch           uint64 // The epoch that this process writes in, or 0 while it must claim one.
 	previousEpoch   uint64 // The last epoch that this process wrote in.
@@ -67,28 +67,30 @@ type Protocol struct {
 	isRestoring bool // The source must adopt the central state before it can use grant.
 
 	announcer
+	base baseState
 
 	// The remaining fields describe the current connection.
 	requestID   uint64
 	isWaiting   bool
 	isConfirmed bool           // A push has been acked.
 	manifest    *wire.Manifest // The replica's, after it reported divergence.
-	// isReplicaCurrent is set by a grant or an ack: the replica then lacks no state that a majority has saved.
-	isReplicaCurrent bool
 }
 
 // NewProtocol returns the protocol state of one gateway process. claimant is random and not 0.
 func NewProtocol(store chain.StoreCode, source crdt.Source, claimant uint64) *Protocol {
-	return &Protocol{store: store, source: source, claimant: claimant, maxPushBytes: transport.MaxGatewayMessageBytes / 2}
+	return &Protocol{store: store, source: source, claimant: claimant, MaxPushBytes: transport.MaxGatewayMessageBytes / 2}
 }
 
 // Reset starts a new connection. Its first push is sent even if it is empty, to detect replicas that lost their disks.
 func (p *Protocol) Reset() {
-	p.isWaiting, p.isConfirmed, p.isReplicaCurrent, p.manifest = false, false, false, nil
+	p.isWaiting, p.isConfirmed, p.manifest = false, false, nil
 }
 
 // Resume starts a new connection on which the owner repeats the outstanding request.
-func (p *Protocol) Resume() { p.isConfirmed, p.isReplicaCurrent = false, false }
+func (p *Protocol) Resume() {
+	p.isConfirmed = false
+	p.base.recordRepeat()
+}
 
 // AssumePushDelivered abandons the outstanding push, and starts the next one from its version. That saves sending a
 // large push again when only its ack was lost. A replica that lacks it answers with a rewind.
@@ -160,6 +162,8 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		}
 		delta.Store, delta.Summary.Epoch, delta.Summary.Writer = p.store, p.epoch, p.claimant
 		p.sent, p.sentThrough, p.manifest = crdt.GetHead(delta.Summary), delta.Summary.ReleasedThrough, nil
+		p.exposed = delta.Summary
+		p.base.recordPush(delta.Summary)
 		request.Body = &wire.GatewayMessage_Push{Push: delta}
 	}
 	p.requestID, p.isWaiting = request.RequestId, true
@@ -174,7 +178,7 @@ func (p *Protocol) prepareDelta(delta *wire.Delta) (err error) {
 	case p.isSentAnnouncement:
 	case p.manifest != nil:
 		p.isSentPartial, err = p.limitDelta(delta)
-	case proto.Size(delta) > p.maxPushBytes:
+	case proto.Size(delta) > p.MaxPushBytes:
 		// A restore gives every adopted day a new version. The replica has those days, and otherwise answers with its
 		// manifest, which selects only the ones that differ.
 		delta.Blocks = nil
@@ -190,7 +194,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 	p.isWaiting = false
 	switch body := message.Body.(type) {
 	case *wire.AggregatorMessage_Grant:
-		p.grant, p.isReplicaCurrent = body.Grant, true
+		p.grant = body.Grant
 		return p.applyGrant()
 	case *wire.AggregatorMessage_State:
 		if !p.needsCentralManifest {
@@ -198,7 +202,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 		}
 		p.saveCentralManifest(body.State)
 	case *wire.AggregatorMessage_Ack:
-		p.announcedThrough, p.isReplicaCurrent = p.sentAnnouncement, true
+		p.announcedThrough = p.sentAnnouncement
 		if p.isSentAnnouncement {
 			p.supersededCount = 0
 			return nil
@@ -211,8 +215,10 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 	case *wire.AggregatorMessage_ConflictSaved:
 		p.fromVersion, p.isConfirmed = p.sent.Version, true
 	case *wire.AggregatorMessage_Rewind:
+		p.base.recordRejection()
 		p.fromVersion = body.Rewind
 	case *wire.AggregatorMessage_Diverged:
+		p.base.recordRejection()
 		p.handleDivergence(body.Diverged)
 	case *wire.AggregatorMessage_Refusal:
 		return p.handleRefusal(body.Refusal)

@@ -27,6 +27,7 @@ type gateway struct {
 	onlyTarget *aggregator
 	request    *wire.GatewayMessage // The last one sent.
 	deadline   time.Duration
+	manifest   *wire.Manifest // The last one received.
 }
 
 type connection struct {
@@ -66,6 +67,9 @@ func (g *gateway) startProcess() {
 		return
 	}
 	g.source, g.protocol = source, uplink.NewProtocol(g.store, source, g.world.random.Uint64()|1)
+	if _, isAnnouncing := source.(announcingSource); isAnnouncing {
+		g.protocol.MaxPushBytes = partBytes
+	}
 }
 
 func (g *gateway) stopProcess() {
@@ -161,6 +165,8 @@ func (g *gateway) handleMessage(message *wire.AggregatorMessage) {
 	case *wire.AggregatorMessage_Ack:
 		w.recordAck(g, crdt.GetHead(g.request.GetPush().Summary))
 		w.injectFork(g)
+	case *wire.AggregatorMessage_Diverged:
+		g.manifest = body.Diverged
 	case *wire.AggregatorMessage_State:
 		w.recordEvent("gateway restored", g.id)
 	case *wire.AggregatorMessage_ConflictSaved:

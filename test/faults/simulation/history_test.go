@@ -29,6 +29,7 @@ type storeHistory struct {
 	acks      []crdt.Head
 	// fencedDays is the last confirmed report of a fenced gateway.
 	fencedDays *wire.DayRange
+	pushed     pushedCells
 }
 
 // listCells returns the cells of a delta that holds a whole state.
@@ -58,6 +59,9 @@ func (w *world) recordPush(g *gateway, delta *wire.Delta) {
 		return
 	}
 	cells, err := listCells(g.source.ReadDelta(0, &wire.Manifest{}))
+	if _, isAnnouncing := g.source.(announcingSource); isAnnouncing {
+		cells = h.pushed.recordCells(g, delta, cells)
+	}
 	h.sent[head] = content{cell.SumHashes(cells), sumSales(cells)}
 	w.recordEvent("push", g.id, head)
 	if err != nil {
@@ -124,6 +128,7 @@ func (w *world) recordDecision(store chain.StoreCode, head crdt.Head) {
 		w.reportFailure("store %d: version %d was acked or answered with two contents", store, head.Version)
 	}
 	h.decided[head.Version] = h.sent[head]
+	w.checkReservedVersion(store, head)
 	if !h.newest.Less(head) {
 		return
 	}

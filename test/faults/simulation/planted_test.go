@@ -71,6 +71,10 @@ func TestPlantedRegisterBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestRegisterHoldsUnderFaults", plantedRegisterBugs)
 }
 
+func TestPlantedReservedVersionBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestPromisesHoldWithReservedVersions", plantedReservedVersionBugs)
+}
+
 func requireFailures(t *testing.T, testName string, bugs []plantedBug) {
 	if testing.Short() {
 		t.Skip("skipped with -short")

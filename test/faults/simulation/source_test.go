@@ -29,7 +29,12 @@ type cellSource struct {
 	cells *crdttest.Source
 }
 
-func (s cellSource) openSource() (crdt.Source, error) { return s.cells, nil }
+func (s cellSource) openSource() (crdt.Source, error) {
+	if s.world.reservesVersions {
+		return announcingSource{s.cells}, nil
+	}
+	return s.cells, nil
+}
 
 func (s cellSource) copyDisk() source { return cellSource{s.world, s.cells.Clone()} }
 
@@ -37,6 +42,10 @@ func (cellSource) adoptConflict(*wire.Conflict) {}
 
 // releaseVersion sets or retracts one cell in each of some days.
 func (s cellSource) releaseVersion() {
+	if s.world.reservesVersions {
+		s.releaseSales()
+		return
+	}
 	const dayCount = 4
 	random := s.world.random
 	var cells []cell.Cell

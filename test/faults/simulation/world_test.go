@@ -35,6 +35,7 @@ type world struct {
 	till        till
 
 	finishesAsRepair    bool          // Moves end by the rule of automatic repair, which skips silent replicas.
+	reservesVersions    bool          // Each cellSource announces its releases, and sends them in parts.
 	isScripted          bool          // No random faults and no random sales.
 	exclusionFaultUntil time.Duration // The end of the last injectFaultAfterExclusion.
 }

@@ -58,6 +58,9 @@ type Status struct {
 	DamagedStores []chain.StoreCode
 }
 
+// GetSummary returns the summary of a store in a local status, or nil if the store has no state.
+func (s *Status) GetSummary(storeIndex int) *wire.Summary { return s.summaries[storeIndex] }
+
 // gapList is a querypb.GapList. Successive statuses share it until a gap changes. The zero value has no gaps.
 type gapList struct {
 	entries, caveats []int32
