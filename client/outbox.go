@@ -20,7 +20,8 @@ var ErrOutboxFull = outbox.ErrFull
 
 // OutboxConfig holds the parameters of OpenOutbox.
 type OutboxConfig struct {
-	// Directory is created if needed, and locked. It belongs to this outbox alone.
+	// Directory is created if needed, and locked. It belongs to this outbox alone, and to the store of the first gateway
+	// that replies. Flush and Append fail at another store's gateway.
 	Directory string
 	// Lane is one of the store's lanes in the chain file. No other outbox may use it.
 	Lane string
@@ -106,6 +107,9 @@ func (o *Outbox) Append(transactions ...Transaction) (err error) {
 		if transaction.Time.After(latestTime) {
 			latestTime = transaction.Time
 		}
+	}
+	if err := o.sender.CheckStore(); err != nil {
+		return err
 	}
 	if err := o.queue.Stage(lines, latestTime, nil); err != nil {
 		return err

@@ -44,6 +44,9 @@ func (g *Gateway) IngestLane(header lane.Header, lines []pos.Line) (LaneReport, 
 	if header.IsHandshake() && len(lines) > 0 {
 		return LaneReport{}, refusal.New(refusal.Invalid, "a batch of lane %q needs outbox and first", header.Lane)
 	}
+	if count := len(header.Confirmations); count != 0 && count != len(lines) {
+		return LaneReport{}, refusal.New(refusal.Invalid, "confirmed describes %d lines; the batch has %d", count, len(lines))
+	}
 	own := &batch{lines: lines, lane: &laneBatch{header: header}}
 	err := g.saveBatch(own)
 	own.lane.reply.DuplicateLines = own.duplicateLines
@@ -86,6 +89,9 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		member.lane.claimTime = time.UnixMilli(cursor.ClaimTime)
 		linkedIDs, err = e.ingestBatch(member, reading)
 		cursor = cursor.Advance(header, len(member.lines), reading.getLatest())
+		if e.clock.reader != nil {
+			cursor = cursor.LimitClaim(reading.getLatest())
+		}
 		changed := laneCursors{map[string]lane.Cursor{header.Lane: cursor}, lanes.ReplayStart}
 		encoded, _ := json.Marshal(changed) // It has only strings and integers.
 		e.log.Append(append([]byte{byte(link.KindLaneCursor)}, encoded...))
@@ -93,11 +99,28 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 	} else {
 		member.lane.isOutOfSequence = !header.IsHandshake()
 	}
-	member.lane.reply = lane.Reply{
-		Lane: cursor.Position, Time: reading.getLatest().UTC(), CorrectionWindowDays: e.catalog.CorrectionWindowDays,
-		TillsRetry: e.store.TillsRetry, ChainRevision: e.catalog.Revision,
-	}
+	member.lane.reply = e.buildLaneReply(cursor, header, reading)
 	return linkedIDs, err
+}
+
+func (e *engine) buildLaneReply(cursor lane.Cursor, header lane.Header, reading clockReading) lane.Reply {
+	reply := cursor.BuildReply(header)
+	reply.ChainID, reply.StoreID, reply.ChainRevision = e.catalog.ChainID, e.store.ID, e.catalog.Revision
+	reply.CorrectionWindowDays, reply.TillsRetry = e.catalog.CorrectionWindowDays, e.store.TillsRetry
+	reply.Time = reading.getLatest().UTC()
+	if e.clock.reader == nil {
+		reply.Clock = lane.ManualClock
+	} else if reading.isConfirmed() {
+		reply.Clock = lane.SystemClock
+	}
+	return reply
+}
+
+// limitLaneClaims follows a step of the manual clock to now.
+func (e *engine) limitLaneClaims(now time.Time) {
+	for id, cursor := range e.state.Lanes.Cursors {
+		e.state.Lanes.Cursors[id] = cursor.LimitClaim(now)
+	}
 }
 
 func (s *session) getReplayStart() cell.Day {

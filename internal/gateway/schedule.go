@@ -61,6 +61,7 @@ func (g *Gateway) SetManualClock(now time.Time) (uint64, error) {
 				now.Format(time.RFC3339), g.clock.now.Format(time.RFC3339))
 		}
 		g.clock.now = now
+		e.limitLaneClaims(now)
 		return e.runRelease(privacy.RunOptions{})
 	})
 }

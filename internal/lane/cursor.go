@@ -2,6 +2,9 @@ package lane
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"math"
 	"slices"
 	"time"
 )
@@ -9,17 +12,11 @@ import (
 const (
 	// MaxSignOff bounds how far a claim reaches past the gateway's clock, so a till's wrong clock hides no later silence.
 	MaxSignOff = 31 * 24 * time.Hour
-	// maxSpanCount bounds a cursor. Dropping the oldest span can only make a day missing.
-	maxSpanCount = 16
-	// MaxExceptCount bounds Header.Except, so that a cursor holds all of one claim.
-	MaxExceptCount = maxSpanCount - 1
+	// maxSpanCount bounds a cursor, which holds all of one claim. Dropping the oldest span can only make a day missing.
+	maxSpanCount = 3*MaxExceptCount + 1
+	// HiddenOutbox is Position.Outbox for a caller that lacks the cursor's secret.
+	HiddenOutbox = "hidden"
 )
-
-// Span is the time from Since until Through, in Unix milliseconds.
-type Span struct {
-	Since   int64 `json:"since"`
-	Through int64 `json:"through"`
-}
 
 // Cursor is what a gateway knows of one lane. Its JSON encoding preserves it, and the zero value knows nothing.
 type Cursor struct {
@@ -29,33 +26,92 @@ type Cursor struct {
 	ClaimTime int64 `json:"claim_time,omitempty"`
 	// Spans are ascending, and neither overlap nor touch. The gateway has all that the lane confirmed in them.
 	Spans []Span `json:"spans,omitempty"`
+	// Losses are those of the last claim, and Pending those of the last batch.
+	Losses  []Span `json:"losses,omitempty"`
+	Pending []Span `json:"pending,omitempty"`
+	// IsAhead is set while the last claim exceeds the gateway's clock, although it is no sign-off. See LimitClaim.
+	IsAhead bool `json:"is_ahead,omitempty"`
+	// IsSignedOff is set while the time after ClaimTime is covered by a sign-off.
+	IsSignedOff bool `json:"is_signed_off,omitempty"`
 	// CopyCount is that of the last batch.
 	CopyCount int `json:"copies,omitempty"`
+	// SecretHash is the SHA-256 of the last batch's Header.Secret, or empty.
+	SecretHash string `json:"secret_hash,omitempty"`
 }
 
 // Accepts reports whether the batch of header continues from c.
 func (c Cursor) Accepts(header Header) bool {
 	expected := Position{cmp.Or(header.PreviousOutbox, header.Outbox), header.First}
-	return !header.IsHandshake() && (header.IsRestart || c.Position == expected)
+	return !header.IsHandshake() && (header.IsRestart || c.Position == expected && c.isReadable(header))
+}
+
+func (c Cursor) isReadable(header Header) bool {
+	return c.SecretHash == "" || c.SecretHash == hashSecret(header.Secret)
+}
+
+func hashSecret(secret string) string {
+	if secret == "" {
+		return ""
+	}
+	hash := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(hash[:])
+}
+
+// BuildReply returns the fields of a Reply that describe c. A sequence number counts baskets, and the time of a claim
+// is that of a sale, so only the cursor's own outbox gets them.
+func (c Cursor) BuildReply(header Header) Reply {
+	reply := Reply{Version: Version, Lane: c.Position}
+	if c.ClaimTime != 0 {
+		reply.LastClaimTime = time.UnixMilli(c.ClaimTime).UTC().Truncate(time.Hour).Add(time.Hour)
+	}
+	if !c.isReadable(header) {
+		reply.Lane = Position{Outbox: HiddenOutbox}
+	}
+	return reply
 }
 
 // Advance returns the cursor after an accepted batch of lineCount lines. now is the gateway's clock.
 func (c Cursor) Advance(header Header, lineCount int, now time.Time) Cursor {
 	c.Position, c.CopyCount = Position{header.Outbox, header.First + uint64(lineCount)}, header.CopyCount
-	c.Spans = cutSpans(c.Spans, now.UnixMilli()) // A lane that sends is no longer signed off.
+	c.SecretHash, c.Pending = hashSecret(header.Secret), header.Pending
+	// The lane may have been running since any time after its sign-off, so only a new claim covers that time.
+	if header.Version >= Version {
+		c = c.EndSignOff(c.ClaimTime)
+	}
+	c.Spans, c.IsAhead, c.IsSignedOff = subtractSpans(CutSpans(c.Spans, now.UnixMilli()), header.Pending), false, false
 	if header.IsRestart {
 		c.ClaimTime = 0
 	}
-	if header.Through.IsZero() {
-		return c
+	if !header.Through.IsZero() {
+		claim := Span{header.Since.UnixMilli(), min(header.Through.UnixMilli(), now.Add(MaxSignOff).UnixMilli())}
+		c.ClaimTime, c.Losses = now.UnixMilli(), header.Losses
+		if claim.Through > c.ClaimTime {
+			c.IsSignedOff = header.IsSignOff || header.Version < Version
+			c.IsAhead = !c.IsSignedOff
+		}
+		if claim.Since <= claim.Through {
+			c.Spans = append(c.Spans, subtractSpans([]Span{claim}, header.listOmitted())...)
+		}
 	}
-	claim := Span{header.Since.UnixMilli(), min(header.Through.UnixMilli(), now.Add(MaxSignOff).UnixMilli())}
-	c.ClaimTime = now.UnixMilli()
-	for _, excepted := range slices.SortedFunc(slices.Values(header.Except), compareSpans) {
-		c.Spans = addSpan(c.Spans, Span{claim.Since, min(claim.Through, excepted.Since)})
-		claim.Since = max(claim.Since, excepted.Through)
+	c.Spans = JoinSpans(c.Spans, math.MaxInt)
+	c.Spans = c.Spans[max(len(c.Spans)-maxSpanCount, 0):]
+	return c
+}
+
+// LimitClaim ends a claim that is no sign-off at now, whatever the lane's clock showed. A gateway calls it with the
+// time of the batch. With a manual clock it does so at the next step, since a simulation advances its lanes first.
+func (c Cursor) LimitClaim(now time.Time) Cursor {
+	if c.IsAhead {
+		c.Spans, c.IsAhead = CutSpans(c.Spans, now.UnixMilli()), false
 	}
-	c.Spans = addSpan(c.Spans, claim)
+	return c
+}
+
+// EndSignOff returns c without the part of its sign-off after end, in Unix milliseconds.
+func (c Cursor) EndSignOff(end int64) Cursor {
+	if c.IsSignedOff {
+		c.Spans = CutSpans(c.Spans, max(end, c.ClaimTime))
+	}
 	return c
 }
 
@@ -72,34 +128,4 @@ func (c Cursor) GetThrough() time.Time {
 		return time.Time{}
 	}
 	return time.UnixMilli(c.Spans[len(c.Spans)-1].Through).UTC()
-}
-
-func compareSpans(a, b Span) int { return cmp.Compare(a.Since, b.Since) }
-
-// cutSpans returns a copy of spans without the time after end.
-func cutSpans(spans []Span, end int64) (kept []Span) {
-	for _, span := range spans {
-		if span.Since <= end {
-			kept = append(kept, Span{span.Since, min(span.Through, end)})
-		}
-	}
-	return kept
-}
-
-// addSpan returns the union of spans and added. It reuses the memory of spans.
-func addSpan(spans []Span, added Span) []Span {
-	if added.Through < added.Since {
-		return spans
-	}
-	apart := spans[:0]
-	for _, span := range spans {
-		if span.Through < added.Since || added.Through < span.Since {
-			apart = append(apart, span)
-		} else {
-			added = Span{min(span.Since, added.Since), max(span.Through, added.Through)}
-		}
-	}
-	apart = append(apart, added)
-	slices.SortFunc(apart, compareSpans)
-	return apart[max(len(apart)-maxSpanCount, 0):]
 }

@@ -10,16 +10,35 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
-	"strings"
 	"time"
+)
+
+const (
+	// Version is the latest version of the protocol. A gateway of version 1 announces none, and answers 400 to the
+	// parameters of version 2.
+	Version = 2
+	// MaxDoubtsBytes bounds Header.Doubts and Reply.Doubts.
+	MaxDoubtsBytes = 2048
+)
+
+// ClockKind says what Reply.Time is worth. It is empty if the gateway cannot confirm its own clock.
+type ClockKind string
+
+// The kinds of clock that a lane follows.
+const (
+	SystemClock ClockKind = "system"
+	ManualClock ClockKind = "manual"
 )
 
 // Parameters lists the query parameters of a Header.
 var Parameters = []string{
 	"lane", "outbox", "previous_outbox", "first", "restart", "since", "through", "except", "copies",
+	"protocol", "secret", "sign_off", "losses", "pending", "confirmed", "doubts",
 }
 
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
@@ -32,7 +51,7 @@ func CheckID(id string) error {
 	return nil
 }
 
-// Header describes one batch of a lane. With only Lane set, it is a handshake, which changes nothing.
+// Header describes one batch of a lane. With only Lane and Secret set, it is a handshake, which changes nothing.
 type Header struct {
 	Lane string
 	// Outbox is the sender's current id. PreviousOutbox is the id that the cursor must have, if that is another one.
@@ -42,12 +61,27 @@ type Header struct {
 	// IsRestart means that the batch starts at the outbox's oldest line. Any cursor accepts it.
 	IsRestart bool
 	// Since and Through claim that the outbox, up to the end of this batch, has every transaction that the lane
-	// confirmed from Since until Through. Both are zero without a claim. A Through in the future is a sign-off.
+	// confirmed from Since until Through. Both are zero without a claim.
 	Since, Through time.Time
 	// Except has up to MaxExceptCount spans that the claim leaves out, in any order.
 	Except []Span
 	// CopyCount is the number of machines on which the sender now saves a transaction before it confirms it, or 0.
 	CopyCount int
+
+	// Version is 0 or 1 if the sender knows none of the following fields. Any Through in the future is then a sign-off.
+	Version int
+	// Secret restricts the cursor to the callers that repeat it.
+	Secret string
+	// IsSignOff lets Through exceed the gateway's clock.
+	IsSignOff bool
+	// Losses are left out of the claim too. In them, the lane may have confirmed lines, of any date, that no disk has.
+	Losses []Span
+	// Pending are business days of which the lane has input that is not saved yet. They retract earlier claims too.
+	Pending []Span
+	// Confirmations is empty, or has one element for each line.
+	Confirmations []Confirmation
+	// Doubts is the last Reply.Doubts that the outbox has saved.
+	Doubts string
 }
 
 // Position is the next line that a gateway expects of a lane. Outbox is empty if it accepts only a restart.
@@ -58,47 +92,69 @@ type Position struct {
 
 // Reply holds the fields that a gateway adds to its 200 or 409 reply to a lane's batch.
 type Reply struct {
-	Lane                 Position  `json:"lane"`
+	Version int `json:"protocol"`
+	// An outbox delivers only to the store of its first reply.
+	ChainID string   `json:"chain_id"`
+	StoreID string   `json:"store_id"`
+	Lane    Position `json:"lane"`
+	// LastClaimTime is Cursor.ClaimTime, rounded up to an hour, or zero.
+	LastClaimTime        time.Time `json:"last_claim_time,omitzero"`
 	Time                 time.Time `json:"time"`
+	Clock                ClockKind `json:"clock,omitempty"`
 	CorrectionWindowDays int       `json:"correction_window_days"`
 	ChainRevision        uint64    `json:"chain_revision"`
 	// TillsRetry is the store's tills_retry. Without it, a relay must not claim a time in which no relay was running.
 	TillsRetry bool `json:"tills_retry"`
 	// DuplicateLines has the 1-based numbers of the batch's lines that were recorded before.
 	DuplicateLines []int `json:"duplicate_lines,omitempty"`
+	// Doubts is what the gateway wants a successor to get from the outbox, which does not interpret it.
+	Doubts string `json:"doubts,omitempty"`
 }
 
 // IsHandshake reports whether h only asks for the cursor.
 func (h Header) IsHandshake() bool { return h.Outbox == "" }
 
+func (h Header) listOmitted() []Span { return slices.Concat(h.Except, h.Losses, h.Pending) }
+
+// ConvertToVersion1 returns h without the parameters that a gateway of version 1 refuses. It omits no less time.
+func (h Header) ConvertToVersion1() Header {
+	converted := Header{
+		Lane: h.Lane, Outbox: h.Outbox, PreviousOutbox: h.PreviousOutbox, First: h.First, IsRestart: h.IsRestart,
+		Since: h.Since, Through: h.Through, CopyCount: h.CopyCount,
+	}
+	if !h.Through.IsZero() {
+		converted.Except = JoinSpans(h.listOmitted(), MaxExceptCount)
+	}
+	return converted
+}
+
 // Encode returns h as query parameters.
 func (h Header) Encode() url.Values {
 	query := url.Values{"lane": {h.Lane}}
+	setIf := func(isPresent bool, name, value string) {
+		if isPresent {
+			query.Set(name, value)
+		}
+	}
+	setIf(h.Secret != "", "secret", h.Secret)
 	if h.IsHandshake() {
 		return query
 	}
 	query.Set("outbox", h.Outbox)
 	query.Set("first", strconv.FormatUint(h.First, 10))
-	if h.PreviousOutbox != "" {
-		query.Set("previous_outbox", h.PreviousOutbox)
-	}
-	if h.IsRestart {
-		query.Set("restart", "true")
-	}
-	if !h.Through.IsZero() {
-		query.Set("since", h.Since.UTC().Format(time.RFC3339Nano))
-		query.Set("through", h.Through.UTC().Format(time.RFC3339Nano))
-	}
-	if len(h.Except) > 0 {
-		var spans []string
-		for _, span := range h.Except {
-			spans = append(spans, fmt.Sprintf("%d-%d", span.Since, span.Through))
-		}
-		query.Set("except", strings.Join(spans, ","))
-	}
-	if h.CopyCount != 0 {
-		query.Set("copies", strconv.Itoa(h.CopyCount))
-	}
+	setIf(h.Version != 0, "protocol", strconv.Itoa(h.Version))
+	setIf(h.PreviousOutbox != "", "previous_outbox", h.PreviousOutbox)
+	setIf(h.IsRestart, "restart", "true")
+	setIf(!h.Through.IsZero(), "since", h.Since.UTC().Format(time.RFC3339Nano))
+	setIf(!h.Through.IsZero(), "through", h.Through.UTC().Format(time.RFC3339Nano))
+	setIf(h.IsSignOff, "sign_off", "true")
+	setIf(len(h.Except) > 0, "except", encodeSpans(h.Except))
+	setIf(len(h.Losses) > 0, "losses", encodeSpans(h.Losses))
+	setIf(len(h.Pending) > 0, "pending", encodeSpans(h.Pending))
+	setIf(h.CopyCount != 0, "copies", strconv.Itoa(h.CopyCount))
+	setIf(h.Doubts != "", "doubts", h.Doubts)
+	runs, _ := appendRuns(nil, h.Confirmations, math.MaxInt)
+	setIf(len(runs) > 0, "confirmed", string(runs))
 	return query
 }
 
@@ -108,7 +164,11 @@ func ParseHeader(query url.Values) (h Header, err error) {
 	if err := CheckID(h.Lane); err != nil {
 		return h, fmt.Errorf("lane %w", err)
 	}
-	if len(query) == 1 {
+	h.Secret = query.Get("secret")
+	if query.Has("secret") && CheckID(h.Secret) != nil {
+		return h, errors.New(`secret is malformed; expected 1 to 64 letters, digits, ".", "_" or "-"`)
+	}
+	if len(query) == 1 || len(query) == 2 && query.Has("secret") {
 		return h, nil
 	}
 	if err := CheckID(h.Outbox); err != nil {
@@ -122,39 +182,47 @@ func ParseHeader(query url.Values) (h Header, err error) {
 	if err != nil {
 		return h, fmt.Errorf("first is %.80q; expected a sequence number from 0 to 2^53-1", query.Get("first"))
 	}
-	h.IsRestart, err = strconv.ParseBool(query.Get("restart"))
-	if err != nil && query.Has("restart") {
-		return h, fmt.Errorf("restart is %.80q; expected true or false", query.Get("restart"))
-	}
-	h.CopyCount, _ = strconv.Atoi(query.Get("copies"))
-	if h.CopyCount != 1 && h.CopyCount != 2 && query.Has("copies") {
-		return h, fmt.Errorf("copies is %.80q; expected 1 or 2", query.Get("copies"))
-	}
-	if query.Has("except") {
-		h.Except, err = parseSpans(query.Get("except"))
-		if err != nil {
-			return h, err
-		}
-	}
-	if query.Has("since") || query.Has("through") || query.Has("except") {
-		h.Since, h.Through, err = parseClaim(query)
-		return h, err
-	}
-	return h, nil
+	err = parseOptions(query, &h)
+	return h, err
 }
 
-func parseSpans(list string) (spans []Span, err error) {
-	for text := range strings.SplitSeq(list, ",") {
-		sinceText, throughText, _ := strings.Cut(text, "-")
-		since, sinceError := strconv.ParseInt(sinceText, 10, 64)
-		through, throughError := strconv.ParseInt(throughText, 10, 64)
-		if sinceError != nil || throughError != nil || through < since || len(spans) == MaxExceptCount {
-			return nil, fmt.Errorf("except has %.80q; expected up to %d spans START-END in Unix milliseconds",
-				text, MaxExceptCount)
-		}
-		spans = append(spans, Span{since, through})
+// parseOptions reads the optional parameters of a batch.
+func parseOptions(query url.Values, h *Header) error {
+	var errs [10]error
+	h.Version, errs[0] = parseOneOrTwo(query, "protocol")
+	h.CopyCount, errs[1] = parseOneOrTwo(query, "copies")
+	h.IsRestart, errs[2] = parseFlag(query, "restart")
+	h.IsSignOff, errs[3] = parseFlag(query, "sign_off")
+	h.Except, errs[4] = parseSpans(query, "except")
+	h.Losses, errs[5] = parseSpans(query, "losses")
+	h.Pending, errs[6] = parseSpans(query, "pending")
+	if slices.ContainsFunc([]string{"since", "through", "except", "losses", "sign_off"}, query.Has) {
+		h.Since, h.Through, errs[7] = parseClaim(query)
 	}
-	return spans, nil
+	if query.Has("confirmed") {
+		h.Confirmations, errs[8] = parseConfirmations(query.Get("confirmed"))
+	}
+	h.Doubts = query.Get("doubts")
+	if len(h.Doubts) > MaxDoubtsBytes {
+		errs[9] = fmt.Errorf("doubts has %d bytes; the limit is %d", len(h.Doubts), MaxDoubtsBytes)
+	}
+	return cmp.Or(errs[:]...)
+}
+
+func parseOneOrTwo(query url.Values, name string) (int, error) {
+	value, _ := strconv.Atoi(query.Get(name))
+	if value != 1 && value != 2 && query.Has(name) {
+		return 0, fmt.Errorf("%s is %.80q; expected 1 or 2", name, query.Get(name))
+	}
+	return value, nil
+}
+
+func parseFlag(query url.Values, name string) (bool, error) {
+	value, err := strconv.ParseBool(query.Get(name))
+	if err != nil && query.Has(name) {
+		return false, fmt.Errorf("%s is %.80q; expected true or false", name, query.Get(name))
+	}
+	return value, nil
 }
 
 func parseClaim(query url.Values) (since, through time.Time, err error) {

@@ -7,26 +7,64 @@ import (
 	"github.com/storesum/storesum/internal/lane"
 )
 
+// maxSavedSpanCount lets the losses and the downtimes share one list in a claim of protocol version 1.
+const maxSavedSpanCount = lane.MaxExceptCount / 2
+
 // Coverage is the time for which an outbox has every transaction of its lane. Its slices are never modified in place.
 type Coverage struct {
 	Since time.Time `json:"since"`
 	// In Losses, a relay may have confirmed transactions that no disk has any more.
 	Losses []lane.Span `json:"losses,omitempty"`
-	// In Downtimes, no relay was running. They are covered only if the store's tills retry.
+	// In Downtimes, no relay could confirm. They are covered only if the store's tills retried then.
 	Downtimes []lane.Span `json:"downtimes,omitempty"`
+	// LacksRetry is set while the store is known to lack tills_retry. RetrySince is when that last ended, or zero.
+	LacksRetry bool      `json:"lacks_retry,omitzero"`
+	RetrySince time.Time `json:"retry_since,omitzero"`
+	// Unchecked lists what depends on the wall clock at an Open. The first reply with a gateway's time corrects it.
+	Unchecked Unchecked `json:"unchecked,omitzero"`
+}
+
+// Unchecked is part of a Coverage.
+type Unchecked struct {
+	HasSince bool `json:"has_since,omitzero"`
+	// LossStart and DowntimeStart, unless zero, begin a span that can last until the Open.
+	LossStart     time.Time `json:"loss_start,omitzero"`
+	DowntimeStart time.Time `json:"downtime_start,omitzero"`
 }
 
 // AppendSpan returns a copy of Losses or Downtimes that includes the instants start and end. It keeps the list within
-// its share of a claim by joining the two oldest spans.
+// its share of a claim by joining the oldest spans.
 func AppendSpan(spans []lane.Span, start, end time.Time) []lane.Span {
 	first, last := max(start.UnixMilli(), 0), max(end.UnixMilli(), 0)
 	// The clock may have been set back between the two.
-	spans = append(slices.Clone(spans), lane.Span{Since: min(first, last), Through: max(first, last) + 1})
-	if len(spans) <= lane.MaxExceptCount/2 {
-		return spans
+	added := lane.Span{Since: min(first, last), Through: max(first, last) + 1}
+	return lane.JoinSpans(append(slices.Clone(spans), added), maxSavedSpanCount)
+}
+
+// AddDowntimes returns c with more downtimes.
+func (c Coverage) AddDowntimes(spans []lane.Span) Coverage {
+	c.Downtimes = lane.JoinSpans(slices.Concat(c.Downtimes, spans), maxSavedSpanCount)
+	return c
+}
+
+// AddLoss returns c with a loss from start until openTime, which is the lane's time after Open.
+func (c Coverage) AddLoss(start, openTime time.Time) Coverage {
+	start = getLater(start, time.Unix(0, 0))
+	c.Losses, c.Unchecked.LossStart = AppendSpan(c.Losses, start, openTime), getFirstSet(c.Unchecked.LossStart, start)
+	return c
+}
+
+// SuspectDowntime returns c with a downtime from start until the Open, in case the wall clock proves to be wrong.
+func (c Coverage) SuspectDowntime(start time.Time) Coverage {
+	c.Unchecked.DowntimeStart = getFirstSet(c.Unchecked.DowntimeStart, start)
+	return c
+}
+
+func getFirstSet(optional, instant time.Time) time.Time {
+	if optional.IsZero() {
+		return instant
 	}
-	spans[1] = lane.Span{Since: min(spans[0].Since, spans[1].Since), Through: max(spans[0].Through, spans[1].Through)}
-	return spans[1:]
+	return getEarlier(optional, instant)
 }
 
 // TrimBefore returns c without the time before since.
@@ -35,13 +73,89 @@ func (c Coverage) TrimBefore(since time.Time) Coverage {
 	return c
 }
 
-// setClaim makes header claim the part of c until through.
-func (c Coverage) setClaim(header *lane.Header, through time.Time, tillsRetry bool) {
-	header.Since, header.Through, header.Except = c.Since, through, c.Losses
-	if c.Since.Round(0).After(through) {
-		header.Since = through
+// restartAt returns c without any time before openTime.
+func (c Coverage) restartAt(openTime time.Time) Coverage {
+	return Coverage{
+		Since: openTime, LacksRetry: c.LacksRetry, RetrySince: c.RetrySince, Unchecked: Unchecked{HasSince: true},
 	}
-	if !tillsRetry {
-		header.Except = slices.Concat(c.Losses, c.Downtimes)
+}
+
+// correctUnchecked returns c with the gateway's time of the Open, at which the wall clock lacked openError.
+func (c Coverage) correctUnchecked(openWall time.Time, openError time.Duration, now time.Time) Coverage {
+	openTime, unchecked := openWall.Add(openError), c.Unchecked
+	isWrong := openError.Abs() > maxClockError
+	// An earlier process can have recorded the loss with a wrong clock, even if this one's is right.
+	if !unchecked.LossStart.IsZero() {
+		c.Losses = AppendSpan(c.Losses, unchecked.LossStart, openTime)
 	}
+	if isWrong && !unchecked.DowntimeStart.IsZero() {
+		c.Downtimes = AppendSpan(c.Downtimes, unchecked.DowntimeStart, openTime)
+	}
+	if isWrong && unchecked.HasSince {
+		c.Since = openTime
+	}
+	c.Losses, c.Downtimes, c.Unchecked = ClampSpans(c.Losses, now), ClampSpans(c.Downtimes, now), Unchecked{}
+	return c
+}
+
+// ClampSpans returns a copy of spans in which the time after now, which a fast clock has recorded, is moved to now.
+func ClampSpans(spans []lane.Span, now time.Time) (clamped []lane.Span) {
+	for _, span := range spans {
+		end := now.UnixMilli()
+		clamped = append(clamped, lane.Span{Since: min(span.Since, end), Through: min(span.Through, end+1)})
+	}
+	return clamped
+}
+
+// observeRetry returns c after a reply that has the store's tills_retry. Setting it covers no earlier downtime, and
+// clearing it uncovers none that a gateway has been told about.
+func (c Coverage) observeRetry(tillsRetry bool, now time.Time) Coverage {
+	if tillsRetry && c.LacksRetry {
+		c.RetrySince = now.Add(time.Millisecond)
+	}
+	c.LacksRetry = !tillsRetry
+	c.Downtimes = c.selectUncovered(c.Downtimes, tillsRetry)
+	return c
+}
+
+// selectUncovered returns those of downtimes in which the tills may have dropped a sale.
+func (c Coverage) selectUncovered(downtimes []lane.Span, tillsRetry bool) (uncovered []lane.Span) {
+	for _, span := range downtimes {
+		if !tillsRetry || span.Since < c.RetrySince.UnixMilli() {
+			uncovered = append(uncovered, span)
+		}
+	}
+	return uncovered
+}
+
+// setClaim makes header claim the part of c until through, without outages.
+func (c Coverage) setClaim(header *lane.Header, through time.Time, outages []lane.Span, tillsRetry bool) {
+	header.Since, header.Through, header.Losses = getEarlier(c.Since.Round(0), through), through, c.Losses
+	header.Except = lane.JoinSpans(c.selectUncovered(slices.Concat(c.Downtimes, outages), tillsRetry), lane.MaxExceptCount)
+}
+
+// UpdateCoverage stages the result of update, which must not call o, as the time for which the outbox has every line
+// that it has not deleted.
+func (o *Outbox) UpdateCoverage(update func(Coverage) Coverage) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.state.Coverage, o.isStateChanged = update(o.state.Coverage), true
+}
+
+// StageRecovery stages a coverage that accounts for an old or copied directory, and clears IsCopied.
+func (o *Outbox) StageRecovery(coverage Coverage) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.state.Coverage, o.state.IsCopied, o.isStateChanged = coverage, false, true
+}
+
+// getCheckedCoverage returns Status.Coverage, after it has staged the correction of Coverage.Unchecked if possible.
+func (o *Outbox) getCheckedCoverage() Coverage {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if openError, isChecked := o.clock.getOpenError(); isChecked && o.state.Coverage.Unchecked != (Unchecked{}) {
+		o.state.Coverage = o.state.Coverage.correctUnchecked(o.clock.openedWall, openError, o.GetLatestTime())
+		o.isStateChanged = true
+	}
+	return o.state.Coverage.TrimBefore(o.state.DeletedBefore)
 }

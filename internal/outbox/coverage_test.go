@@ -16,7 +16,7 @@ func TestClaimNeverCoversALossNorADowntimeWithoutRetries(t *testing.T) {
 	}
 	for _, tillsRetry := range []bool{false, true} {
 		header := lane.Header{Lane: "a", Outbox: "1"}
-		coverage.setClaim(&header, getDay(60), tillsRetry)
+		coverage.setClaim(&header, getDay(60), nil, tillsRetry)
 		header, err := lane.ParseHeader(header.Encode())
 		if err != nil {
 			t.Fatal(err)

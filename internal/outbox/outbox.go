@@ -5,10 +5,7 @@ package outbox
 
 import (
 	"cmp"
-	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/txlog"
 	"github.com/storesum/storesum/internal/vfs"
 )
@@ -41,7 +37,13 @@ type Config struct {
 	Key       []byte
 	MaxBytes  int64
 	Retention time.Duration
-	GetTime   func() time.Time
+	// GetTime is the machine's wall clock.
+	GetTime func() time.Time
+	// Origin is the lane's id, if a peer can have copies of its entries.
+	Origin string
+	// CorrectsCopy is set if the caller checks IsCopied, and then calls StageRecovery. Otherwise a copied directory
+	// covers only the time since it was opened.
+	CorrectsCopy bool
 }
 
 // Outbox is safe for concurrent use. After a failed write, every later one fails too, until it is opened again.
@@ -51,6 +53,7 @@ type Config struct {
 type Outbox struct {
 	config      Config
 	cipher      cipher.AEAD
+	clock       *clock
 	incarnation uint64
 	isDamaged   bool
 
@@ -73,10 +76,12 @@ type Outbox struct {
 	tailBytes int64
 	usedBytes int64
 	// appended is closed and replaced when a till's lines are staged.
-	appended     chan struct{}
-	failure      error
-	isCommitting bool
-	commitEnded  sync.Cond
+	appended chan struct{}
+	failure  error
+	// committedDoubts is the durable state.Doubts.
+	committedDoubts string
+	isCommitting    bool
+	commitEnded     sync.Cond
 }
 
 // Open reads the outbox in config.Directory, or creates one. It keeps every intact entry of a damaged one.
@@ -101,6 +106,7 @@ func Open(config Config) (*Outbox, error) {
 	}
 	o := &Outbox{
 		config: config, cipher: lineCipher, appended: make(chan struct{}), rolledAt: config.GetTime(),
+		clock: newClock(config.GetTime),
 		state: state{Vector: Vector{}, Annotations: map[string][]byte{}}, isStateChanged: true,
 	}
 	var lost []txlog.Range
@@ -109,10 +115,11 @@ func Open(config Config) (*Outbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.isDamaged = o.state.startIncarnation(lost, config.GetTime())
+	o.isDamaged = o.state.startIncarnation(lost, o.clock.openedWall)
 	o.incarnation = o.state.Incarnations[len(o.state.Incarnations)-1].Incarnation
 	o.commitEnded.L, o.usedBytes = &o.mutex, o.log.GetEnd()-o.state.Start
-	err = o.buildIndex()
+	o.committedDoubts = o.state.Doubts
+	err = errors.Join(o.buildIndex(), o.detectCopy())
 	if err == nil {
 		err = o.Commit()
 	}
@@ -122,46 +129,18 @@ func Open(config Config) (*Outbox, error) {
 	return o, nil
 }
 
-func newCipher(secret []byte) (cipher.AEAD, error) {
-	key, err := hkdf.Key(sha256.New, secret, nil, "storesum outbox 1", 32)
-	if err != nil {
-		return nil, err
+// detectCopy notices a directory that was restored or copied file by file. It can lack any later entry, and no gateway
+// need have seen one. A tool that skips unchanged files still replaces the high-water mark.
+func (o *Outbox) detectCopy() error {
+	creationTime, err := o.log.GetCreationTime()
+	if o.state.CreationTime != 0 && creationTime != 0 && o.state.CreationTime != creationTime {
+		o.state.IsCopied = true
 	}
-	blockCipher, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
+	if o.state.IsCopied && !o.config.CorrectsCopy {
+		o.state.Coverage, o.state.IsCopied = o.state.Coverage.restartAt(o.clock.openedWall), false
 	}
-	return cipher.NewGCMWithRandomNonce(blockCipher)
-}
-
-// checkHeader refuses a directory that has another program's log, which txlog.Open would modify, another format
-// version or another key. It writes the header of a new outbox.
-func checkHeader(directory vfs.Directory, lineCipher cipher.AEAD) error {
-	keyCheck, err := vfs.ReadChecksummed(directory, headerName, headerFormat)
-	if err == nil {
-		if _, err := lineCipher.Open(nil, nil, keyCheck, nil); err != nil {
-			return errors.New("the outbox was written with another key")
-		}
-		return nil
-	}
-	if errors.Is(err, encoding.ErrDamaged) {
-		return nil // buildIndex checks the key too.
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	names, err := directory.List()
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if _, isSegment := txlog.ParseSegmentName(name); isSegment {
-			return fmt.Errorf("the directory has %s but no file %s; an outbox needs its own directory", name, headerName)
-		}
-	}
-	if err := vfs.WriteChecksummed(directory, headerName, headerFormat, lineCipher.Seal(nil, nil, nil, nil)); err != nil {
-		return err
-	}
-	return directory.Sync()
+	o.state.CreationTime = creationTime
+	return err
 }
 
 // buildIndex numbers the intact entries so that they end at state.NextSequence.
@@ -204,6 +183,13 @@ func (o *Outbox) Close() error {
 // IsDamaged reports whether Open found that committed records are lost.
 func (o *Outbox) IsDamaged() bool { return o.isDamaged }
 
+// IsCopied reports whether the directory is a copy, which may be old.
+func (o *Outbox) IsCopied() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.state.IsCopied
+}
+
 // GetIncarnation returns the random id that this Open chose.
 func (o *Outbox) GetIncarnation() uint64 { return o.incarnation }
 
@@ -231,6 +217,13 @@ func (o *Outbox) GetStatus() Status {
 
 func getLater(first, second time.Time) time.Time {
 	if second.After(first) {
+		return second
+	}
+	return first
+}
+
+func getEarlier(first, second time.Time) time.Time {
+	if second.Before(first) {
 		return second
 	}
 	return first

@@ -124,7 +124,7 @@ func TestOpenRefusesAnotherKeyFormatOrProgram(t *testing.T) {
 		{testKey[1:], nil, "31 bytes"},
 		{otherKey, f.disk.CopyFiles()[headerName], "another key"},
 		{otherKey, []byte("damaged"), "another key"},
-		{testKey, encoding.Format("SSOUTBX2").Encode(), "SSOUTBX"},
+		{testKey, encoding.Format("SSOUTBX3").Encode(), "SSOUTBX"},
 		{testKey, nil, "its own directory"},
 	} {
 		files := f.disk.CopyFiles()

@@ -78,7 +78,7 @@ func trimLastBatch(entries []Entry) []Entry {
 func (o *Outbox) scanEntries(start txlog.Position, visit func(txlog.Position, Entry) error) error {
 	positions := txlog.Range{Start: start, End: math.MaxInt64}
 	return o.log.Scan(positions, joinFragments(func(position txlog.Position, record []byte) error {
-		if record[0] != kindEntry {
+		if !isEntry(record) {
 			return nil
 		}
 		entry, err := decodeEntry(record)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/encoding"
+	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/txlog"
 )
 
@@ -15,6 +16,8 @@ const (
 	kindState      = 1
 	kindEntry      = 2
 	kindAnnotation = 3
+	// kindConfirmedEntry is kindEntry with a lane.Confirmation.
+	kindConfirmedEntry = 4
 )
 
 // The first byte of a fragment has these flags. A record is one or more fragments of one commit, since a line can
@@ -30,21 +33,37 @@ type Entry struct {
 	Writer  uint64
 	Counter uint64
 	// Time is no earlier than the line's arrival, in Unix seconds. Retention counts from it.
-	Time       int64
-	Ciphertext []byte
+	Time int64
+	// Confirmation is zero in an entry of format version 1.
+	Confirmation lane.Confirmation
+	Ciphertext   []byte
 }
 
 func encodeEntry(entry Entry) []byte {
-	record := make([]byte, 0, 32+len(entry.Ciphertext))
+	record := make([]byte, 0, countEntryBytes(entry))
 	record = binary.LittleEndian.AppendUint64(append(record, kindEntry), entry.Writer)
 	record = binary.AppendVarint(binary.AppendUvarint(record, entry.Counter), entry.Time)
+	if confirmation := entry.Confirmation; confirmation != (lane.Confirmation{}) {
+		record[0] = kindConfirmedEntry
+		record = binary.AppendUvarint(binary.AppendVarint(record, confirmation.Time), uint64(confirmation.WindowDays))
+		record = encoding.AppendBytes(record, confirmation.Origin)
+	}
 	return append(record, entry.Ciphertext...)
+}
+
+func isEntry(record []byte) bool {
+	return len(record) > 0 && (record[0] == kindEntry || record[0] == kindConfirmedEntry)
 }
 
 // decodeEntry returns an Entry that aliases record.
 func decodeEntry(record []byte) (Entry, error) {
 	decoder := encoding.NewDecoder(record[1:])
 	entry := Entry{Writer: decoder.ReadUint64(), Counter: decoder.ReadUvarint(), Time: decoder.ReadVarint()}
+	if record[0] == kindConfirmedEntry {
+		entry.Confirmation = lane.Confirmation{
+			Time: decoder.ReadVarint(), WindowDays: int(decoder.ReadUvarint()), Origin: decoder.ReadString(),
+		}
+	}
 	entry.Ciphertext = decoder.ReadFixed(decoder.Len())
 	if err := decoder.Err(); err != nil {
 		return entry, fmt.Errorf("an outbox entry is %w: %w", encoding.ErrDamaged, err)
@@ -65,7 +84,7 @@ func AppendEntries(output []byte, entries []Entry) []byte {
 func DecodeEntries(decoder *encoding.Decoder) (entries []Entry, err error) {
 	for decoder.HasMore() {
 		record := decoder.ReadBytes()
-		if !decoder.Check(len(record) > 0 && record[0] == kindEntry, "a record is not an entry") {
+		if !decoder.Check(isEntry(record), "a record is not an entry") {
 			break
 		}
 		entry, err := decodeEntry(record)

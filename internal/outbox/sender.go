@@ -4,8 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"strconv"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +48,8 @@ type SenderConfig struct {
 	GetReplication func() (isReconciled bool, copyCount int)
 	// CopyCount is reported without GetReplication. It is 0 for a till, which confirms to no one.
 	CopyCount int
+	// ListOutages, unless nil, returns the times at which the lane could not confirm, beyond Coverage.Downtimes.
+	ListOutages func() []lane.Span
 	// OnReport, unless nil, receives the reply to each batch of lineCount lines from the sequence number first.
 	OnReport func(first uint64, lineCount int, report Report)
 }
@@ -58,6 +59,7 @@ type SenderConfig struct {
 type Sender struct {
 	outbox *Outbox
 	config SenderConfig
+	secret string
 
 	mutex sync.Mutex
 	// A sign-off lasts while the outbox ends at signOffSequence.
@@ -72,11 +74,13 @@ type Sender struct {
 	deliveredThrough time.Time
 	// claimLimit is nil unless SetClaimLimit was called.
 	claimLimit *time.Time
+	pending    []lane.Span
 }
 
 // NewSender returns a Sender that does nothing until Run.
 func NewSender(outbox *Outbox, config SenderConfig) *Sender {
 	s := &Sender{outbox: outbox, config: config, woken: make(chan struct{}), completed: make(chan struct{})}
+	s.secret = deriveSecret(outbox.config.Key, config.Lane)
 	for range config.Gateways {
 		s.lastErrors = append(s.lastErrors, errors.New("the gateway has not replied yet"))
 	}
@@ -117,6 +121,18 @@ func (s *Sender) CheckConnection() error {
 		}
 	}
 	return errors.Join(s.lastErrors...)
+}
+
+// CheckStore returns ErrOtherStore if the only gateways that reply are another store's. None would get a new line.
+func (s *Sender) CheckStore() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, err := range s.lastErrors {
+		if errors.Is(err, ErrOtherStore) && !slices.Contains(s.lastErrors, nil) {
+			return err
+		}
+	}
+	return nil
 }
 
 // ListConnected returns the gateways whose last request succeeded.
@@ -161,6 +177,37 @@ func (s *Sender) SetClaimLimit(limit time.Time) {
 	s.claimLimit = &limit
 }
 
+// SetPending replaces lane.Header.Pending of later batches, and sends one at once if that is a change.
+func (s *Sender) SetPending(spans []lane.Span) {
+	spans = lane.JoinSpans(spans, lane.MaxExceptCount)
+	s.mutex.Lock()
+	isChanged := !slices.Equal(s.pending, spans)
+	s.pending = spans
+	s.mutex.Unlock()
+	if isChanged {
+		s.Wake()
+	}
+}
+
+// GetStagedThrough returns the time before which the lane has no input that is not staged. It can be zero.
+func (s *Sender) GetStagedThrough() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	through := s.getClaimEnd()
+	if len(s.pending) > 0 {
+		return getEarlier(through, time.UnixMilli(s.pending[0].Since))
+	}
+	return through
+}
+
+// getClaimEnd needs the mutex.
+func (s *Sender) getClaimEnd() time.Time {
+	if s.claimLimit != nil {
+		return getEarlier(s.outbox.GetTime(), *s.claimLimit)
+	}
+	return s.outbox.GetTime()
+}
+
 // Flush waits until a gateway has saved every line so far, and a claim that reaches the time of the call.
 func (s *Sender) Flush(ctx context.Context) error {
 	s.Wake()
@@ -176,155 +223,4 @@ func (s *Sender) Flush(ctx context.Context) error {
 	}
 	s.mutex.Unlock()
 	return nil
-}
-
-func (s *Sender) serveGateway(ctx context.Context, index int) {
-	var cursor *lane.Reply // Nil until the handshake.
-	for retryDelay := minRetryDelay; ctx.Err() == nil; {
-		s.mutex.Lock()
-		woken := s.woken
-		s.mutex.Unlock()
-		status := s.outbox.GetStatus()
-		if status.Failure != nil {
-			return
-		}
-		var report Report
-		var isDrained bool
-		var err error
-		if cursor == nil {
-			report, err = postBatch(ctx, s.config.Gateways[index], lane.Header{Lane: s.config.Lane}, nil)
-		} else {
-			report, isDrained, err = s.sendBatch(ctx, s.config.Gateways[index], *cursor)
-		}
-		if cursor != nil || err != nil {
-			s.mutex.Lock()
-			s.lastErrors[index] = err
-			s.mutex.Unlock()
-		}
-		delay := heartbeatInterval
-		if err != nil {
-			cursor, status.Appended, delay, retryDelay = nil, nil, retryDelay, min(2*retryDelay, maxRetryDelay)
-		} else {
-			if cursor != nil {
-				retryDelay = minRetryDelay
-			}
-			cursor = &report.Reply
-			s.outbox.RaiseChainRevision(report.ChainRevision)
-		}
-		if err != nil || isDrained {
-			select {
-			case <-status.Appended:
-			case <-woken:
-			case <-time.After(delay):
-			case <-ctx.Done():
-			}
-		}
-	}
-}
-
-// buildHeader continues from cursor if the outbox has every line after it, and otherwise restarts.
-func (s *Sender) buildHeader(cursor lane.Position) (header lane.Header, entries []Entry, err error) {
-	header = lane.Header{Lane: s.config.Lane, Outbox: strconv.FormatUint(s.outbox.incarnation, 16)}
-	incarnation, _ := strconv.ParseUint(cursor.Outbox, 16, 64) // Another client's id is unknown, like 0.
-	isKnown := s.outbox.HasCursor(Cursor{incarnation, cursor.NextSequence})
-	if isKnown {
-		header.First = cursor.NextSequence
-	} else if cursor.Outbox != "" && s.config.GetReplication == nil {
-		// The gateway has lines of this lane that the outbox has lost, so another gateway would not get them.
-		s.outbox.StageCoverage(Coverage{Since: s.outbox.config.GetTime()})
-		if err := s.outbox.Commit(); err != nil {
-			return header, nil, err
-		}
-	}
-	header.First, entries, err = s.outbox.Read(header.First)
-	header.IsRestart = !isKnown || header.First != cursor.NextSequence
-	if !header.IsRestart && cursor.Outbox != header.Outbox {
-		header.PreviousOutbox = cursor.Outbox
-	}
-	return header, entries, err
-}
-
-func (s *Sender) sendBatch(
-	ctx context.Context, gateway Gateway, previous lane.Reply,
-) (report Report, isDrained bool, err error) {
-	// A former standby would count the categories of later revisions as unknown. Its first sync updates it.
-	if latest := s.outbox.RaiseChainRevision(previous.ChainRevision); latest > previous.ChainRevision {
-		return report, false, fmt.Errorf("the gateway has chain revision %d, and gets no transaction until it has %d",
-			previous.ChainRevision, latest)
-	}
-	// The claim's time is read before the entries, so each line that was confirmed until then is among them.
-	s.mutex.Lock()
-	round, signOffTime, signOffSequence := s.requestedRound, s.signOffTime, s.signOffSequence
-	through, mayClaim, copyCount := s.outbox.config.GetTime(), true, s.config.CopyCount
-	if s.claimLimit != nil && s.claimLimit.Before(through) {
-		through = *s.claimLimit
-	}
-	s.mutex.Unlock()
-	if s.config.GetReplication != nil {
-		mayClaim, copyCount = s.config.GetReplication()
-	}
-	stagedEnd := s.outbox.GetStatus().NextSequence
-	header, entries, err := s.buildHeader(previous.Lane)
-	if err != nil {
-		return report, false, err
-	}
-	end := header.First + uint64(len(entries))
-	if end == signOffSequence {
-		through = getLater(through, signOffTime)
-	}
-	header.CopyCount, isDrained = copyCount, end >= stagedEnd
-	if isDrained && mayClaim && !through.IsZero() {
-		s.outbox.GetStatus().setClaim(&header, through, previous.TillsRetry)
-	}
-	body, err := s.encodeBody(entries)
-	if err == nil && s.config.GetReplication == nil {
-		err = s.outbox.CommitBefore(end) // Otherwise a crash would look like a rollback.
-	}
-	if err == nil {
-		report, err = postBatch(ctx, gateway, header, body)
-	}
-	if err != nil {
-		return report, false, err
-	}
-	if report.Lane != (lane.Position{Outbox: header.Outbox, NextSequence: end}) {
-		return report, false, fmt.Errorf("the gateway's cursor is %+v after a batch that ends at %d", report.Lane, end)
-	}
-	s.recordDelivery(header, end, round, report)
-	return report, isDrained, nil
-}
-
-func (s *Sender) recordDelivery(header lane.Header, end, round uint64, report Report) {
-	s.outbox.mutex.Lock()
-	s.outbox.state.DeliveredSequence = max(s.outbox.state.DeliveredSequence, end)
-	s.outbox.mutex.Unlock()
-	if s.config.OnReport != nil && end > header.First {
-		s.config.OnReport(header.First, int(end-header.First), report)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.deliveredThrough = getLater(s.deliveredThrough, header.Through)
-	if !header.Through.IsZero() && round > s.completedRound {
-		s.completedRound = round
-		close(s.completed)
-		s.completed = make(chan struct{})
-	}
-}
-
-func (s *Sender) encodeBody(entries []Entry) (body []byte, err error) {
-	body = make([]byte, 0, countEntryBytes(entries...))
-	for _, entry := range entries {
-		body, err = s.outbox.DecryptLine(body, entry)
-		if err != nil {
-			return nil, err
-		}
-		body = append(body, '\n')
-	}
-	return body, nil
-}
-
-func postBatch(ctx context.Context, gateway Gateway, header lane.Header, body []byte) (report Report, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	err = gateway.Call(ctx, http.MethodPost, "/v1/transactions?"+header.Encode().Encode(), body, &report)
-	return report, err
 }

@@ -12,12 +12,8 @@ import (
 	"github.com/storesum/storesum/internal/txlog"
 )
 
-const (
-	headerName                   = "outbox"
-	headerFormat encoding.Format = "SSOUTBX1"
-	// maxIncarnationCount bounds state.Incarnations. A receiver with an older cursor is sent everything again.
-	maxIncarnationCount = 1024
-)
+// maxIncarnationCount bounds state.Incarnations. A receiver with an older cursor is sent everything again.
+const maxIncarnationCount = 1024
 
 // Vector maps each Entry.Writer to its highest Entry.Counter. Every outbox has a writer's entries in the order of their
 // counters, so a Vector describes a set of entries.
@@ -49,6 +45,16 @@ type state struct {
 	Annotations map[string][]byte `json:"annotations"`
 	// ChainRevision is the highest that any gateway of the store has reported.
 	ChainRevision uint64 `json:"chain_revision,omitzero"`
+	// WindowDays is the correction window of that revision, or 0.
+	WindowDays int `json:"window_days,omitzero"`
+	// Store is that of the first gateway that named one.
+	Store Store `json:"store,omitzero"`
+	// Doubts is lane.Header.Doubts.
+	Doubts string `json:"doubts,omitzero"`
+	// CreationTime is that of the log's high-water mark, or 0. IsCopied is set from a change of it until Coverage has
+	// been corrected.
+	CreationTime int64 `json:"creation_time,omitzero"`
+	IsCopied     bool  `json:"is_copied,omitzero"`
 }
 
 func (s *state) encodeRecord() ([]byte, error) {
@@ -86,7 +92,7 @@ func (s *state) applyRecord(record []byte) error {
 			return errors.Join(fmt.Errorf("a state record of the outbox is %w", encoding.ErrDamaged), err)
 		}
 		return nil
-	case kindEntry:
+	case kindEntry, kindConfirmedEntry:
 		entry, err := decodeEntry(record)
 		s.addEntry(entry)
 		return err
@@ -104,7 +110,7 @@ func (s *state) startIncarnation(lost []txlog.Range, now time.Time) (isDamaged b
 	isDamaged = s.countLostBytes(lost) != s.countLostBytes(s.Lost)
 	if isDamaged || len(s.Incarnations) == 0 {
 		// The sequence numbers have changed, so no earlier cursor is valid.
-		s.Coverage, s.Incarnations, s.Vector = Coverage{Since: now}, nil, Vector{}
+		s.Coverage, s.Incarnations, s.Vector = s.Coverage.restartAt(now), nil, Vector{}
 		s.Salvage, s.DeliveredSequence = Cursor{generateIncarnation(), s.NextSequence}, 0
 		clear(s.Annotations)
 		if s.NextSequence > 0 {

@@ -12,7 +12,7 @@ const (
 	// A segment ends at 1/segmentCount of Config.MaxBytes, or after segmentDuration. It is the unit of deletion.
 	segmentCount    = 32
 	segmentDuration = 24 * time.Hour
-	// entryOverheadBytes bounds what the log adds to a ciphertext.
+	// entryOverheadBytes bounds what the log adds to a ciphertext and its origin.
 	entryOverheadBytes = 80
 	// maxTailBytes bounds the committed entries that stay in memory for receivers that are up to date.
 	maxTailBytes = 256 << 10
@@ -24,18 +24,26 @@ const (
 // them. They are durable after the next Commit. onStaged, unless nil, is called before any reader can see the lines,
 // and must not call o.
 func (o *Outbox) Stage(lines [][]byte, latestTime time.Time, onStaged func(firstSequence uint64)) error {
-	now := o.config.GetTime()
+	now := o.clock.readTime().latest
 	entryTime := roundUpToSecond(now.Add(min(max(latestTime.Sub(now), 0), maxClockSkew)))
 	entries := make([]Entry, len(lines))
 	for index, line := range lines {
 		entries[index] = Entry{Writer: o.incarnation, Time: entryTime, Ciphertext: o.cipher.Seal(nil, nil, line, nil)}
+		entries[index].Confirmation.Origin = o.config.Origin
 	}
 	return o.stageEntries(entries, func() {
 		if onStaged != nil {
 			onStaged(o.state.NextSequence)
 		}
+		// A claim that lacks these lines has read the clock before this.
+		confirmationTime := int64(0)
+		if reading := o.clock.readTime(); reading.isChecked {
+			confirmationTime = max(reading.latest.Unix(), 0)
+		}
 		for index := range entries {
-			entries[index].Counter = o.state.NextSequence + uint64(index) + 1
+			entry := &entries[index]
+			entry.Counter = o.state.NextSequence + uint64(index) + 1
+			entry.Confirmation.Time, entry.Confirmation.WindowDays = confirmationTime, o.state.WindowDays
 		}
 		close(o.appended)
 		o.appended = make(chan struct{})
@@ -48,7 +56,7 @@ func (o *Outbox) StageCopies(entries []Entry) error { return o.stageEntries(entr
 
 func countEntryBytes(entries ...Entry) (byteCount int64) {
 	for _, entry := range entries {
-		byteCount += int64(len(entry.Ciphertext)) + entryOverheadBytes
+		byteCount += int64(len(entry.Ciphertext)+len(entry.Confirmation.Origin)) + entryOverheadBytes
 	}
 	return byteCount
 }
@@ -107,13 +115,6 @@ func (o *Outbox) RaiseChainRevision(revision uint64) uint64 {
 	return revision
 }
 
-// StageCoverage replaces the time for which the outbox has every line that it has not deleted.
-func (o *Outbox) StageCoverage(coverage Coverage) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.state.Coverage, o.isStateChanged = coverage, true
-}
-
 // Commit makes everything durable that was staged before the call.
 func (o *Outbox) Commit() error {
 	o.logMutex.Lock()
@@ -157,7 +158,7 @@ func (o *Outbox) setFailure(err error) error {
 func (o *Outbox) commitStaged(shouldRoll bool) (err error) {
 	o.mutex.Lock()
 	entries := o.tail[len(o.tail)-int(o.state.NextSequence-o.committedSequence):]
-	records := o.stagedAnnotations
+	records, doubts := o.stagedAnnotations, o.state.Doubts
 	shouldRoll = shouldRoll || len(entries) > 0 && o.log.GetSegmentBytes() >= o.config.MaxBytes/segmentCount
 	if o.failure != nil {
 		err = o.failure
@@ -168,7 +169,7 @@ func (o *Outbox) commitStaged(shouldRoll bool) (err error) {
 	o.stagedAnnotations, o.isStateChanged = nil, false
 	o.mutex.Unlock()
 	if err == nil && (shouldRoll || o.log.GetEnd() == 0) {
-		o.rolledAt, err = o.config.GetTime(), o.log.Roll()
+		o.rolledAt, err = o.GetTime(), o.log.Roll()
 	}
 	if err != nil {
 		return err
@@ -186,7 +187,7 @@ func (o *Outbox) commitStaged(shouldRoll bool) (err error) {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.committedSequence += uint64(len(entries))
+	o.committedSequence, o.committedDoubts = o.committedSequence+uint64(len(entries)), doubts
 	o.usedBytes += o.log.GetEnd() - start - countEntryBytes(entries...)
 	o.tailBytes += countEntryBytes(entries...)
 	for o.tailBytes > maxTailBytes {
@@ -213,7 +214,7 @@ func (o *Outbox) deleteSegments(neededBytes int64) error {
 	if neededBytes > o.config.MaxBytes {
 		return nil
 	}
-	now := o.config.GetTime()
+	now := o.GetTime()
 	if err := o.setFailure(o.commitStaged(now.Sub(o.rolledAt) >= segmentDuration)); err != nil {
 		return err
 	}

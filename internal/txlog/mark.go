@@ -49,6 +49,17 @@ func (m *highWaterMark) allocateFile(position Position) (err error) {
 	return m.file.Sync()
 }
 
+// GetCreationTime returns vfs.File.GetCreationTime of the high-water mark, which every commit changes and none
+// replaces. It creates the file if needed, so that the result is final.
+func (l *Log) GetCreationTime() (int64, error) {
+	if l.mark.file == nil {
+		if err := l.mark.allocateFile(l.committed); err != nil {
+			return 0, err
+		}
+	}
+	return l.mark.file.GetCreationTime()
+}
+
 func (m *highWaterMark) writePosition(position Position) error {
 	_, err := m.file.WriteAt(markFormat.Encode(binary.LittleEndian.AppendUint64(nil, uint64(position))), 0)
 	return err

@@ -30,6 +30,13 @@ paths:
         - {name: through, in: query, schema: {type: string, format: date-time}, description: The end of the lane's claim.}
         - {name: except, in: query, schema: {type: string}, description: "Spans that the claim omits, as MS-MS,MS-MS."}
         - {name: copies, in: query, schema: {type: integer, enum: [1, 2]}, description: The copies of a sale at its reply.}
+        - {name: protocol, in: query, schema: {type: integer, enum: [1, 2]}, description: The sender's protocol version.}
+        - {name: secret, in: query, schema: {type: string}, description: Only a caller that repeats it gets the cursor.}
+        - {name: sign_off, in: query, schema: {type: boolean}, description: The claim may exceed the gateway's clock.}
+        - {name: losses, in: query, schema: {type: string}, description: Omitted spans in which lines may be lost.}
+        - {name: pending, in: query, schema: {type: string}, description: Spans that earlier claims no longer cover.}
+        - {name: confirmed, in: query, schema: {type: string}, description: When and where each line was confirmed.}
+        - {name: doubts, in: query, schema: {type: string}, description: The last doubts that the outbox has saved.}
       requestBody:
         required: true
         content:
@@ -460,13 +467,19 @@ components:
               duplicates: {type: integer}
               lane:
                 type: object
-                description: The cursor. Only the reply to a lane has this field and the next four.
+                description: The cursor. Only the reply to a lane has this field and those up to doubts.
                 properties: {outbox: {type: string}, next_sequence: {type: integer}}
               time: {type: string, format: date-time, description: The gateway's clock.}
               correction_window_days: {type: integer}
               chain_revision: {type: integer, description: Send nothing to a gateway whose revision is below another's.}
               tills_retry: {type: boolean}
               duplicate_lines: {type: array, items: {type: integer}}
+              protocol: {type: integer, description: The latest version of the lane protocol that the gateway accepts.}
+              chain_id: {type: string}
+              store_id: {type: string, description: Send nothing to a gateway of another chain or store than the first.}
+              clock: {type: string, enum: [system, manual], description: Absent while the gateway's clock is unconfirmed.}
+              last_claim_time: {type: string, format: date-time, description: Rounded up to an hour.}
+              doubts: {type: string, description: "Save it, and send it with each later batch."}
               rejected:
                 type: array
                 items:

@@ -5,6 +5,7 @@ package relay
 
 import (
 	"context"
+	"log/slog"
 	"strconv"
 	"time"
 
@@ -23,7 +24,8 @@ const (
 type peerState struct {
 	Cursor   outbox.Cursor   `json:"cursor"`
 	Coverage outbox.Coverage `json:"coverage"`
-	// Time is rounded down to a minute, so that an idle peer's state is seldom saved.
+	// Before Time, which can be zero, it has no watched input that is not in its outbox. Time is rounded down to a minute,
+	// so that an idle peer's state is seldom saved.
 	Time time.Time `json:"time"`
 	// RunningAt is the uptime that its disk has, which shows a rollback of an idle relay.
 	RunningAt time.Time `json:"running_at"`
@@ -32,7 +34,7 @@ type peerState struct {
 // observation is what a relay saves of its peer.
 type observation struct {
 	peerState
-	// The relay has every transaction that the peer confirmed until WitnessedAt, by the peer's clock.
+	// The relay has every transaction that the peer confirmed until WitnessedAt.
 	WitnessedAt time.Time `json:"witnessed_at"`
 	// WitnessedStart, unless zero, is in a later incarnation of the peer, at whose start the relay had all of them.
 	WitnessedStart outbox.Cursor `json:"witnessed_start,omitzero"`
@@ -61,23 +63,25 @@ func (r *replicator) correctCoverage(e recovery) outbox.Coverage {
 	if isRolledBack {
 		coverage = e.Coverage
 	}
-	if r.watermark.IsComplete { // The peer may not have seen the last reconciliation.
-		coverage = r.watermark.Coverage.TrimBefore(coverage.Since)
-	}
+	coverage = r.watermark.restoreCoverage(coverage) // The peer may not have seen the last reconciliation.
+	isCopied := r.outbox.IsCopied()
 	switch {
-	case r.watermark.hasLostEntry(r.outbox.GetVector(), e.Vector), isRolledBack && r.config.HasFileSource:
+	case r.watermark.hasLostEntry(r.outbox.GetVector(), e.Vector), (isRolledBack || isCopied) && r.config.HasFileSource:
 	case r.watermark.IsComplete, r.config.TrustsPeerSilence && r.outbox.HasCursor(e.WitnessedStart):
 		return coverage
 	case isRolledBack:
-	case r.wasIsolated: // A power loss leaves the same disk as the return to a snapshot of that instant.
+	case r.wasIsolated, isCopied: // A power loss leaves the same disk as the return to a snapshot of that instant.
 		lossStart = r.downtime.Start
 	default:
 		return coverage
 	}
-	r.config.Logger.Warn("this disk may be empty, old or damaged, and transactions with one copy may be lost; "+
-		"their days need control totals", "from", lossStart, "to", r.downtime.End)
-	coverage.Losses = outbox.AppendSpan(coverage.Losses, lossStart, r.downtime.End)
-	return coverage
+	return addLoss(r.config.Logger, coverage, lossStart, r.downtime.End)
+}
+
+func addLoss(logger *slog.Logger, coverage outbox.Coverage, start, end time.Time) outbox.Coverage {
+	logger.Warn("this disk may be empty, old or damaged, and transactions with one copy may be lost; "+
+		"their days need control totals", "from", start, "to", end)
+	return coverage.AddLoss(start, end)
 }
 
 // addDowntime returns coverage without the time in which both relays were down.
@@ -88,10 +92,13 @@ func (e recovery) addDowntime(coverage outbox.Coverage, own downtime) outbox.Cov
 	start := time.UnixMilli(max(own.Start.UnixMilli(), e.Downtime.Start.UnixMilli()))
 	end := time.UnixMilli(min(own.End.UnixMilli(), e.Downtime.End.UnixMilli()))
 	// Two new relays have no start, and cover no earlier time anyway.
-	if !start.IsZero() && !start.After(end) {
+	if start.IsZero() {
+		return coverage
+	}
+	if !start.After(end) {
 		coverage.Downtimes = outbox.AppendSpan(coverage.Downtimes, start, end)
 	}
-	return coverage
+	return coverage.SuspectDowntime(start)
 }
 
 // buildRecovery needs the mutex.
@@ -108,14 +115,9 @@ func (r *replicator) buildRecovery() recovery {
 // reconcile needs the mutex.
 func (r *replicator) reconcile(evidence recovery) error {
 	coverage := evidence.addDowntime(r.correctCoverage(evidence), r.downtime)
-	vector, now := r.outbox.GetVector(), r.config.Outbox.GetTime()
+	now := r.outbox.GetTime()
 	r.config.Logger.Info("the outbox has all of the peer's transactions", "since", coverage.Since)
-	r.outbox.StageCoverage(coverage)
-	stageUptime(r.outbox, now)
-	if err := r.outbox.Commit(); err != nil {
-		return err
-	}
-	if err := r.watermark.recordReconciliation(vector, coverage); err != nil {
+	if err := saveReconciliation(r.outbox, r.watermark, coverage, now); err != nil {
 		return err
 	}
 	r.savedUptime.Store(&now)
@@ -134,14 +136,30 @@ func readDowntime(queue *outbox.Outbox, now time.Time) downtime {
 	return downtime{start, now}
 }
 
-// recordDowntime reconciles a relay that has no peer.
-func recordDowntime(queue *outbox.Outbox, own downtime) error {
-	if coverage := queue.GetStatus().Coverage; !own.Start.IsZero() {
-		coverage.Downtimes = outbox.AppendSpan(coverage.Downtimes, own.Start, own.End)
-		queue.StageCoverage(coverage)
+// reconcileAlone reconciles a relay that has no peer.
+func (r *Relay) reconcileAlone(own downtime) error {
+	coverage, vector := r.watermark.restoreCoverage(r.outbox.GetStatus().Coverage), r.outbox.GetVector()
+	if !own.Start.IsZero() { // An empty or damaged outbox covers no earlier time anyway.
+		isOld := r.outbox.IsCopied() && (!r.watermark.IsComplete || r.config.HasFileSource)
+		if isOld || r.watermark.hasLostEntry(vector, nil) {
+			coverage = addLoss(r.config.Logger, coverage, own.Start, own.End)
+		}
+		coverage = coverage.AddDowntimes(outbox.AppendSpan(r.outages.listUnresolved(), own.Start, own.End))
+		coverage = coverage.SuspectDowntime(own.Start)
+		r.outages.setUnresolved(nil)
 	}
-	stageUptime(queue, own.End)
-	return queue.Commit()
+	return saveReconciliation(r.outbox, r.watermark, coverage, own.End)
+}
+
+// saveReconciliation makes coverage and the uptime now durable, and then completes the watermark.
+func saveReconciliation(queue *outbox.Outbox, mark *watermark, coverage outbox.Coverage, now time.Time) error {
+	vector := queue.GetVector()
+	queue.StageRecovery(coverage)
+	stageUptime(queue, now)
+	if err := queue.Commit(); err != nil {
+		return err
+	}
+	return mark.recordReconciliation(vector, coverage)
 }
 
 // recordUptime saves the time in each uptimeInterval, and whether the relay is isolated whenever that changes. It
@@ -156,12 +174,18 @@ func (r *Relay) recordUptime(ctx context.Context) error {
 		if r.replicator != nil {
 			isReconciled, copyCount = r.replicator.getReplication()
 		}
+		r.outages.listUnresolved() // This detects a pause.
+		if isReconciled {
+			if err := r.watermark.recordCoverage(r.outbox.GetStatus().Coverage); err != nil {
+				return err
+			}
+		}
 		// The isolation of an earlier process stays recorded until a reconciliation has accounted for it.
 		isIsolated := copyCount == 1 && ctx.Err() == nil || !isReconciled && r.replicator.wasIsolated
 		if isIsolated == wasIsolated && time.Since(savedAt) < uptimeInterval && ctx.Err() == nil {
 			continue
 		}
-		now := r.config.Outbox.GetTime()
+		now := r.outbox.GetTime()
 		if isReconciled {
 			stageUptime(r.outbox, now)
 		}

@@ -60,6 +60,8 @@ type Relay struct {
 	outbox     *outbox.Outbox
 	sender     *outbox.Sender
 	replicator *replicator // Nil without a peer.
+	watermark  *watermark
+	outages    *outageTracker
 	reports    reportRouter
 	manualTime atomic.Pointer[time.Time]
 	source     atomic.Pointer[sourceStatus]
@@ -73,6 +75,7 @@ func Open(config Config) (r *Relay, err error) {
 		r.manualTime.Store(&config.ManualTime)
 		config.Outbox.GetTime = func() time.Time { return *r.manualTime.Load() }
 	}
+	config.Outbox.Origin, config.Outbox.CorrectsCopy = config.Lane, true
 	r.config = config
 	openedAt := time.Now() // The directory is locked, so the previous process has ended. Reading the log can take long.
 	r.outbox, err = outbox.Open(config.Outbox)
@@ -82,22 +85,36 @@ func Open(config Config) (r *Relay, err error) {
 	if r.outbox.IsDamaged() {
 		config.Logger.Warn("the outbox is damaged; its intact transactions are kept")
 	}
-	delivery := outbox.SenderConfig{Lane: config.Lane, OnReport: r.reports.routeReport}
-	for _, gateway := range config.Gateways {
-		delivery.Gateways = append(delivery.Gateways, gateway)
-	}
-	lastDowntime := readDowntime(r.outbox, config.Outbox.GetTime())
-	if config.Peer == nil {
-		delivery.CopyCount, err = 1, recordDowntime(r.outbox, lastDowntime)
-	} else {
-		r.replicator, err = newReplicator(config, r.outbox, lastDowntime, openedAt)
-		delivery.GetReplication, r.replicator.onChange = r.replicator.getReplication, func() { r.sender.Wake() }
-	}
+	r.watermark, err = openWatermark(config.RuntimeDirectory, config.BootID, r.outbox.GetIncarnation())
 	if err != nil {
 		return nil, errors.Join(err, r.outbox.Close())
 	}
-	r.sender = outbox.NewSender(r.outbox, delivery)
+	if err := r.prepareDelivery(openedAt); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
 	return r, nil
+}
+
+func (r *Relay) prepareDelivery(openedAt time.Time) (err error) {
+	lastDowntime := readDowntime(r.outbox, r.outbox.GetTime())
+	r.outages, err = newOutageTracker(r.outbox, r.config.Peer != nil, lastDowntime)
+	if err != nil {
+		return err
+	}
+	delivery := outbox.SenderConfig{
+		Lane: r.config.Lane, ListOutages: r.outages.listUnresolved, OnReport: r.reports.routeReport,
+	}
+	for _, gateway := range r.config.Gateways {
+		delivery.Gateways = append(delivery.Gateways, gateway)
+	}
+	if r.config.Peer == nil {
+		delivery.CopyCount, err = 1, r.reconcileAlone(lastDowntime)
+	} else {
+		r.replicator, err = newReplicator(r, lastDowntime, openedAt)
+		delivery.GetReplication = r.replicator.getReplication
+	}
+	r.sender = outbox.NewSender(r.outbox, delivery)
+	return err
 }
 
 // SetRetention replaces the outbox's retention.
@@ -105,12 +122,9 @@ func (r *Relay) SetRetention(retention time.Duration) { r.outbox.SetRetention(re
 
 // Close closes the outbox. It follows Run.
 func (r *Relay) Close() error {
-	if r.replicator == nil {
-		return r.outbox.Close()
-	}
-	r.replicator.watermark.mutex.Lock()
-	defer r.replicator.watermark.mutex.Unlock()
-	return errors.Join(r.outbox.Close(), r.replicator.watermark.closeFile())
+	r.watermark.mutex.Lock()
+	defer r.watermark.mutex.Unlock()
+	return errors.Join(r.outbox.Close(), r.watermark.closeFile())
 }
 
 // Run replicates and delivers, and runs each of sources, until ctx ends or one of them or the disk fails. Only sources
@@ -139,8 +153,12 @@ func (r *Relay) SaveBatch(body []byte) (reply IngestReply, err error) {
 	lines, latestTime := extractLines(body, parsed)
 	pending := newPendingReport(parsed)
 	defer r.reports.removePending(pending)
-	err = r.outbox.Stage(lines, latestTime, func(first uint64) { r.reports.addPending(pending, first) })
-	if errors.Is(err, outbox.ErrFull) {
+	err = r.sender.CheckStore()
+	if err == nil {
+		err = r.outbox.Stage(lines, latestTime, func(first uint64) { r.reports.addPending(pending, first) })
+	}
+	if errors.Is(err, outbox.ErrFull) || errors.Is(err, outbox.ErrOtherStore) {
+		r.outages.recordRefusal()
 		return reply, refusal.New(refusal.Unavailable, "%v", err)
 	} else if err != nil {
 		return reply, err
@@ -155,8 +173,8 @@ func (r *Relay) SaveBatch(body []byte) (reply IngestReply, err error) {
 	if r.replicator != nil {
 		copyCount = r.replicator.waitForCopies(end, replicationTimeout+time.Duration(len(lines))*timeoutPerLine)
 	}
-	if r.replicator != nil && len(lines) > 0 {
-		if err := r.replicator.watermark.recordConfirmation(end); err != nil {
+	if len(lines) > 0 {
+		if err := r.watermark.recordConfirmation(end); err != nil {
 			return reply, err
 		}
 	}

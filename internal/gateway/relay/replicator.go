@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/relay/lease"
+	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -36,6 +37,9 @@ type replicator struct {
 	outbox    *outbox.Outbox
 	downtime  downtime
 	watermark *watermark
+	outages   *outageTracker
+	// getStagedThrough is outbox.Sender.GetStagedThrough.
+	getStagedThrough func() time.Time
 	// wasIsolated is the isolationAnnotation at the start.
 	wasIsolated bool
 	savedUptime atomic.Pointer[time.Time]
@@ -56,6 +60,7 @@ type replicator struct {
 	hasSeenPeer bool
 	// The peer's incarnation has the entries of peerVector, and durably all before replicatedSequence.
 	peerIncarnation    uint64
+	peerVersion        int
 	peerVector         outbox.Vector
 	replicatedSequence uint64
 	isPeerReconciled   bool
@@ -68,17 +73,14 @@ type replicator struct {
 	lastError error
 }
 
-func newReplicator(
-	config Config, queue *outbox.Outbox, lastDowntime downtime, openedAt time.Time,
-) (*replicator, error) {
-	mark, err := openWatermark(config.RuntimeDirectory, config.BootID, queue.GetIncarnation())
-	if err != nil {
-		return nil, err
-	}
+func newReplicator(relay *Relay, lastDowntime downtime, openedAt time.Time) (*replicator, error) {
+	queue := relay.outbox
 	r := &replicator{
-		config: config, outbox: queue, downtime: lastDowntime, progressed: make(chan struct{}),
-		openedAt: openedAt, peerRestarted: make(chan struct{}, 1), watermark: mark,
-		wasIsolated: string(queue.GetAnnotations()[isolationAnnotation]) == "true",
+		config: relay.config, outbox: queue, downtime: lastDowntime, progressed: make(chan struct{}),
+		openedAt: openedAt, peerRestarted: make(chan struct{}, 1), watermark: relay.watermark, outages: relay.outages,
+		wasIsolated:      string(queue.GetAnnotations()[isolationAnnotation]) == "true",
+		onChange:         func() { relay.sender.Wake() },
+		getStagedThrough: func() time.Time { return relay.sender.GetStagedThrough() },
 	}
 	if saved := queue.GetAnnotations()[peerAnnotation]; saved != nil {
 		return r, json.Unmarshal(saved, &r.lastSeen)
@@ -152,7 +154,10 @@ func (r *replicator) pushEntries(ctx context.Context) (isDrained bool, err error
 // buildPush returns the next request, and the sequence number before which the peer then has everything.
 func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err error) {
 	// Only this goroutine writes peerIncarnation, isPeerReconciled and replicatedSequence.
-	request = push{Lane: r.config.Lane, Incarnation: r.outbox.GetIncarnation(), ReceiverIncarnation: r.peerIncarnation}
+	request = push{
+		Lane: r.config.Lane, Store: r.outbox.GetStore(), Incarnation: r.outbox.GetIncarnation(),
+		ReceiverIncarnation: r.peerIncarnation,
+	}
 	if r.peerIncarnation == 0 || r.lastError != nil {
 		return request, r.replicatedSequence, false, nil // A backlog is not read again for each failing probe.
 	}
@@ -171,6 +176,11 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 	request.Entries = slices.DeleteFunc(entries, func(entry outbox.Entry) bool {
 		return entry.Counter <= r.peerVector[entry.Writer]
 	})
+	if r.peerVersion < peerVersion {
+		for index := range request.Entries {
+			request.Entries[index].Confirmation = lane.Confirmation{}
+		}
+	}
 	if isDrained && !r.isPeerReconciled {
 		evidence.Coverage = evidence.Coverage.TrimBefore(status.Since)
 		request.Recovery = &evidence
@@ -208,7 +218,7 @@ func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, i
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if reply.Incarnation != r.peerIncarnation {
-		r.peerIncarnation, r.peerVector = reply.Incarnation, outbox.Vector{}
+		r.peerIncarnation, r.peerVersion, r.peerVector = reply.Incarnation, reply.Version, outbox.Vector{}
 		maps.Copy(r.peerVector, reply.Vector)
 		r.singleCopySequence = r.outbox.GetStatus().NextSequence // The peer's disk may be empty.
 		isWitnessed := r.witness.HasEverything(time.Now().Add(-reply.Uptime)) ||
@@ -232,8 +242,13 @@ func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, i
 		needsCommit = reply.State.Cursor.Incarnation != r.lastSeen.Cursor.Incarnation ||
 			!reply.State.RunningAt.Equal(r.lastSeen.RunningAt)
 		r.lastSeen.peerState, r.lastSeen.WitnessedStart, r.hasSeenPeer = *reply.State, outbox.Cursor{}, true
-		if hasEverything {
-			r.lastSeen.WitnessedAt = reply.State.Time
+		// A fast clock of either relay must not shorten a later loss.
+		if now := r.outbox.GetTime().Truncate(time.Minute); hasEverything && !reply.State.Time.IsZero() {
+			r.lastSeen.WitnessedAt = slices.MinFunc([]time.Time{reply.State.Time, now}, time.Time.Compare)
+		}
+		if r.isReconciled && r.outages.resolveOutages(reply.listOutages(r.outbox.GetLatestTime()), sentAt) {
+			needsCommit = true
+			r.onChange()
 		}
 	}
 	encoded, _ := json.Marshal(r.lastSeen) // It was decoded from JSON.
@@ -246,7 +261,11 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	if request.Lane == r.config.Lane {
 		return reply, refusal.New(refusal.Conflict, "both relays have --lane %s; each needs its own", request.Lane)
 	}
-	reply.Incarnation, reply.Uptime = r.outbox.GetIncarnation(), time.Since(r.openedAt)
+	if err := r.outbox.BindStore(request.Store); err != nil {
+		return reply, refusal.New(refusal.Conflict, "%v", err)
+	}
+	reply.Version, reply.Incarnation, reply.Uptime = peerVersion, r.outbox.GetIncarnation(), time.Since(r.openedAt)
+	stagedThrough := r.getStagedThrough().Truncate(time.Minute)
 	if request.ReceiverIncarnation != reply.Incarnation {
 		reply.Vector, request.Entries, request.Recovery = r.outbox.GetVector(), nil, nil
 	}
@@ -274,8 +293,8 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	}
 	if status := r.outbox.GetStatus(); r.isReconciled {
 		cursor := outbox.Cursor{Incarnation: reply.Incarnation, Sequence: status.CommittedSequence}
-		now := r.config.Outbox.GetTime().Truncate(time.Minute)
-		reply.State = &peerState{cursor, status.Coverage, now, *r.savedUptime.Load()}
+		reply.State = &peerState{cursor, status.Coverage, stagedThrough, *r.savedUptime.Load()}
+		reply.Outages = r.outages.listRecent()
 	}
 	reply.HasLease = r.grantor.Grant(time.Now())
 	return reply, nil

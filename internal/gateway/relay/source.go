@@ -11,7 +11,7 @@ type sourceStatus struct {
 }
 
 // GetTime returns the store's time.
-func (r *Relay) GetTime() time.Time { return r.config.Outbox.GetTime() }
+func (r *Relay) GetTime() time.Time { return r.outbox.GetTime() }
 
 // SaveLines returns once lines are on this disk. No till waits for it, so it does not wait for the peer.
 func (r *Relay) SaveLines(lines [][]byte) error {

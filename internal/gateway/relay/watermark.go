@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync"
 
 	"github.com/storesum/storesum/internal/outbox"
@@ -111,6 +112,27 @@ func (w *watermark) recordReconciliation(vector outbox.Vector, coverage outbox.C
 		return errors.Join(err, w.closeFile()) // A file that lacks its name must record no confirmation.
 	}
 	return nil
+}
+
+// recordCoverage follows a change of the coverage after the reconciliation.
+func (w *watermark) recordCoverage(coverage outbox.Coverage) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.file == nil || reflect.DeepEqual(w.Coverage, coverage) {
+		return nil
+	}
+	w.Coverage = coverage
+	return w.replaceFile()
+}
+
+// restoreCoverage returns the coverage of the boot's last process, within saved, which may be that of an old disk.
+func (w *watermark) restoreCoverage(saved outbox.Coverage) outbox.Coverage {
+	if !w.IsComplete {
+		return saved
+	}
+	restored := w.Coverage.TrimBefore(saved.Since).AddDowntimes(saved.Downtimes)
+	restored.Unchecked.HasSince = saved.Unchecked.HasSince
+	return restored
 }
 
 // hasLostEntry reports whether a confirmed entry is in neither outbox.

@@ -1,0 +1,88 @@
+package outbox
+
+import (
+	"sync"
+	"time"
+
+	"github.com/storesum/storesum/internal/lane"
+)
+
+// maxClockError is the largest difference between two clocks that needs no correction.
+const maxClockError = 2 * time.Second
+
+// clock is a lane's time: the gateway's at the last reply, plus the time that has elapsed since. Until a gateway has
+// replied to this process, it is the machine's unchecked wall clock. See journal/decisions/lane-clock.md.
+type clock struct {
+	getWall func() time.Time
+	// Each time that ends in At is by the monotonic clock, and each that ends in Wall by getWall.
+	openedAt, openedWall time.Time
+
+	mutex sync.Mutex
+	// kind is empty while the clock is unchecked.
+	kind                                  lane.ClockKind
+	gatewayTime, observedAt, observedWall time.Time
+	// openError is what openedWall lacked to the gateway's clock.
+	openError time.Duration
+}
+
+// clockReading bounds the gateway's time. Its times differ after a forward step of the wall clock, which is either an
+// error or a suspension, in which the monotonic clock stands still.
+type clockReading struct {
+	earliest, latest time.Time
+	isChecked        bool
+}
+
+func newClock(getWall func() time.Time) *clock {
+	return &clock{getWall: getWall, openedAt: time.Now(), openedWall: getWall().Round(0)}
+}
+
+func (c *clock) readTime() clockReading {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	wall := c.getWall().Round(0)
+	switch c.kind {
+	case lane.SystemClock:
+		earliest := c.gatewayTime.Add(time.Since(c.observedAt))
+		return clockReading{earliest, getLater(earliest, c.gatewayTime.Add(wall.Sub(c.observedWall))), true}
+	case lane.ManualClock: // A simulation advances its lanes before the gateway.
+		wall = getLater(wall, c.gatewayTime)
+	}
+	return clockReading{wall, wall, c.kind != ""}
+}
+
+// observeReply takes the time of a reply to a request that was sent at sentAt.
+func (c *clock) observeReply(reply lane.Reply, sentAt time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, wall, gatewayTime := time.Now(), c.getWall().Round(0), reply.Time
+	openError := max(gatewayTime.Sub(wall), 0)
+	switch reply.Clock {
+	case lane.SystemClock:
+		// A reply that was delayed, as by a pause of this process, does not set the clock back.
+		current := c.gatewayTime.Add(now.Sub(c.observedAt))
+		if c.kind == lane.SystemClock && current.Sub(gatewayTime) <= now.Sub(sentAt)+maxClockError {
+			gatewayTime = getLater(gatewayTime, current)
+		}
+		openError = gatewayTime.Add(-now.Sub(c.openedAt)).Sub(c.openedWall)
+	case lane.ManualClock:
+	default:
+		return
+	}
+	if c.kind == "" {
+		c.openError = openError
+	}
+	c.kind, c.gatewayTime, c.observedAt, c.observedWall = reply.Clock, gatewayTime, now, wall
+}
+
+// getOpenError returns what the wall clock lacked at Open, if that is known.
+func (c *clock) getOpenError() (openError time.Duration, isChecked bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.openError, c.kind != ""
+}
+
+// GetTime returns the lane's time. Once a gateway has replied, it is not later than that gateway's system clock.
+func (o *Outbox) GetTime() time.Time { return o.clock.readTime().earliest }
+
+// GetLatestTime is GetTime, plus the time for which the machine may have been suspended since the last reply.
+func (o *Outbox) GetLatestTime() time.Time { return o.clock.readTime().latest }

@@ -1,0 +1,218 @@
+package outbox
+
+// The delivery of an outbox to one gateway.
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/storesum/storesum/internal/lane"
+)
+
+func (s *Sender) serveGateway(ctx context.Context, index int) {
+	var cursor *lane.Reply // Nil until the handshake.
+	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		s.mutex.Lock()
+		woken := s.woken
+		s.mutex.Unlock()
+		status := s.outbox.GetStatus()
+		if status.Failure != nil {
+			return
+		}
+		var report Report
+		var isDrained bool
+		var err error
+		if cursor == nil {
+			report, err = s.sendHandshake(ctx, s.config.Gateways[index])
+		} else {
+			report, isDrained, err = s.sendBatch(ctx, s.config.Gateways[index], *cursor)
+		}
+		if cursor != nil || err != nil {
+			s.mutex.Lock()
+			s.lastErrors[index] = err
+			s.mutex.Unlock()
+		}
+		delay := heartbeatInterval
+		if err != nil {
+			cursor, status.Appended, delay, retryDelay = nil, nil, retryDelay, min(2*retryDelay, maxRetryDelay)
+		} else {
+			if cursor != nil {
+				retryDelay = minRetryDelay
+			}
+			cursor = &report.Reply
+		}
+		if err != nil || isDrained {
+			select {
+			case <-status.Appended:
+			case <-woken:
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// sendHandshake sends the secret only on demand, since a gateway of protocol version 1 refuses it.
+func (s *Sender) sendHandshake(ctx context.Context, gateway Gateway) (Report, error) {
+	report, err := s.postBatch(ctx, gateway, lane.Header{Lane: s.config.Lane}, nil)
+	if err != nil || report.Lane.Outbox != lane.HiddenOutbox {
+		return report, err
+	}
+	return s.postBatch(ctx, gateway, lane.Header{Lane: s.config.Lane, Secret: s.secret}, nil)
+}
+
+// buildHeader continues from the cursor of previous if the outbox has every line after it, and otherwise restarts.
+func (s *Sender) buildHeader(previous lane.Reply) (header lane.Header, entries []Entry, err error) {
+	cursor := previous.Lane
+	header = lane.Header{Version: lane.Version, Lane: s.config.Lane, Secret: s.secret, Doubts: s.outbox.getDoubts()}
+	incarnation, _ := strconv.ParseUint(cursor.Outbox, 16, 64) // Another client's id is unknown, like 0.
+	isKnown := s.outbox.HasCursor(Cursor{incarnation, cursor.NextSequence})
+	if isKnown {
+		header.First = cursor.NextSequence
+	} else if cursor.Outbox != "" && s.config.GetReplication == nil {
+		if err := s.discardCoverage(previous.LastClaimTime); err != nil {
+			return header, nil, err
+		}
+	}
+	header.First, entries, err = s.outbox.Read(header.First)
+	header.Outbox = strconv.FormatUint(s.outbox.incarnation, 16)
+	header.IsRestart = !isKnown || header.First != cursor.NextSequence
+	if !header.IsRestart && cursor.Outbox != header.Outbox {
+		header.PreviousOutbox = cursor.Outbox
+	}
+	for _, entry := range entries {
+		if entry.Confirmation.Origin == header.Lane {
+			entry.Confirmation.Origin = ""
+		}
+		header.Confirmations = append(header.Confirmations, entry.Confirmation)
+	}
+	count := lane.CountEncodable(header.Confirmations)
+	header.Confirmations = header.Confirmations[:count]
+	return header, entries[:count], err
+}
+
+// discardCoverage follows a cursor with lines of this lane that the outbox lacks, so that another gateway would not get
+// them. A cursor whose last claim precedes the coverage is that of an earlier outbox, and shows no loss within it.
+func (s *Sender) discardCoverage(lastClaimTime time.Time) error {
+	s.outbox.UpdateCoverage(func(coverage Coverage) Coverage {
+		if lastClaimTime.IsZero() || lastClaimTime.After(coverage.Since) {
+			coverage = coverage.restartAt(s.outbox.GetLatestTime())
+			coverage.Unchecked.HasSince = false
+		}
+		return coverage
+	})
+	return s.outbox.Commit()
+}
+
+func (s *Sender) sendBatch(
+	ctx context.Context, gateway Gateway, previous lane.Reply,
+) (report Report, isDrained bool, err error) {
+	// A former standby would count the categories of later revisions as unknown. Its first sync updates it.
+	if latest := s.outbox.RaiseChainRevision(previous.ChainRevision); latest > previous.ChainRevision {
+		return report, false, fmt.Errorf("the gateway has chain revision %d, and gets no transaction until it has %d",
+			previous.ChainRevision, latest)
+	}
+	// The claim's time is read before the entries, so each line that was confirmed until then is among them.
+	s.mutex.Lock()
+	round, signOffTime, signOffSequence := s.requestedRound, s.signOffTime, s.signOffSequence
+	through, pending, mayClaim, copyCount := s.getClaimEnd(), s.pending, true, s.config.CopyCount
+	s.mutex.Unlock()
+	if s.config.GetReplication != nil {
+		mayClaim, copyCount = s.config.GetReplication()
+	}
+	stagedEnd := s.outbox.GetStatus().NextSequence
+	header, entries, err := s.buildHeader(previous)
+	if err != nil {
+		return report, false, err
+	}
+	end := header.First + uint64(len(entries))
+	header.CopyCount, header.Pending, isDrained = copyCount, pending, end >= stagedEnd
+	if isDrained && mayClaim && !through.IsZero() {
+		if end == signOffSequence && signOffTime.After(through) {
+			header.IsSignOff, through = true, signOffTime
+		}
+		var outages []lane.Span // An outage leaves this list only after the coverage has it.
+		if s.config.ListOutages != nil {
+			outages = s.config.ListOutages()
+		}
+		s.outbox.getCheckedCoverage().setClaim(&header, through, outages, previous.TillsRetry)
+	}
+	if previous.Version < lane.Version {
+		header = header.ConvertToVersion1()
+	}
+	report, err = s.postEntries(ctx, gateway, header, entries)
+	if err != nil {
+		return report, false, err
+	}
+	if header.Version >= lane.Version && report.Doubts != header.Doubts {
+		// The next batch follows at once, and tells the gateway that its doubts are durable.
+		isDrained, err = false, s.outbox.saveDoubts(header.Doubts, report.Doubts)
+	}
+	if err != nil {
+		round = 0
+	}
+	s.recordDelivery(header, end, round, report)
+	return report, isDrained, err
+}
+
+func (s *Sender) postEntries(
+	ctx context.Context, gateway Gateway, header lane.Header, entries []Entry,
+) (report Report, err error) {
+	end := header.First + uint64(len(entries))
+	body, err := s.encodeBody(entries)
+	if err == nil && s.config.GetReplication == nil {
+		err = s.outbox.CommitBefore(end) // Otherwise a crash would look like a rollback.
+	}
+	if err == nil {
+		report, err = s.postBatch(ctx, gateway, header, body)
+	}
+	if err == nil && report.Lane != (lane.Position{Outbox: header.Outbox, NextSequence: end}) {
+		err = fmt.Errorf("the gateway's cursor is %+v after a batch that ends at %d", report.Lane, end)
+	}
+	return report, err
+}
+
+func (s *Sender) recordDelivery(header lane.Header, end, round uint64, report Report) {
+	s.outbox.mutex.Lock()
+	s.outbox.state.DeliveredSequence = max(s.outbox.state.DeliveredSequence, end)
+	s.outbox.mutex.Unlock()
+	if s.config.OnReport != nil && end > header.First {
+		s.config.OnReport(header.First, int(end-header.First), report)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deliveredThrough = getLater(s.deliveredThrough, header.Through)
+	if !header.Through.IsZero() && round > s.completedRound {
+		s.completedRound = round
+		close(s.completed)
+		s.completed = make(chan struct{})
+	}
+}
+
+func (s *Sender) encodeBody(entries []Entry) (body []byte, err error) {
+	body = make([]byte, 0, countEntryBytes(entries...))
+	for _, entry := range entries {
+		body, err = s.outbox.DecryptLine(body, entry)
+		if err != nil {
+			return nil, err
+		}
+		body = append(body, '\n')
+	}
+	return body, nil
+}
+
+func (s *Sender) postBatch(
+	ctx context.Context, gateway Gateway, header lane.Header, body []byte,
+) (report Report, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	sentAt := time.Now()
+	err = gateway.Call(ctx, http.MethodPost, "/v1/transactions?"+header.Encode().Encode(), body, &report)
+	if err != nil {
+		return report, err
+	}
+	return report, s.outbox.observeReply(report.Reply, sentAt)
+}
