@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
-	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -134,7 +133,6 @@ func (n *Node) OfferSnapshot(ctx context.Context, snapshot *signed.Snapshot) err
 
 // activateCatalog switches to what the register has made durable.
 func (n *Node) activateCatalog(content register.Content) error {
-	defer n.dropForeignShards()
 	n.installMutex.Lock()
 	defer n.installMutex.Unlock()
 	current, catalog := n.active.Load(), content.Catalog
@@ -157,15 +155,15 @@ func (n *Node) activateCatalog(content register.Content) error {
 	return nil
 }
 
-// dropForeignShards deletes the shards that have moved away.
-func (n *Node) dropForeignShards() {
+// dropShards deletes shards that their replicas have copied, unless the catalog no longer has catalogDigest.
+func (n *Node) dropShards(shards []chain.ShardCode, catalogDigest uint64) {
 	n.installMutex.Lock()
 	defer n.installMutex.Unlock()
-	for code, shard := range n.GetCatalog().Placement.Shards {
-		if slices.Contains(shard.ListMembers(), n.GetID()) {
-			continue
-		}
-		if err := n.db.DropShard(chain.ShardCode(code)); err != nil {
+	if n.active.Load().digest != catalogDigest {
+		return
+	}
+	for _, code := range shards {
+		if err := n.db.DropShard(code); err != nil {
 			n.config.Logger.Error("cannot delete a shard that has moved", "shard", code, "error", err)
 		}
 	}

@@ -97,7 +97,7 @@ func (c *Catalog) checkPlacementSuccessor(next *Catalog) error {
 		return nil
 	}
 	for code, shard := range before.Shards {
-		if !slices.Equal(shard.Replicas, after.Shards[code].Replicas) || !slices.Equal(shard.Next, after.Shards[code].Next) {
+		if !shard.HasSameReplicas(after.Shards[code]) {
 			return fmt.Errorf("shard %d changed replicas within placement %d", code, before.Number)
 		}
 	}

@@ -117,7 +117,8 @@ func (o *Operator) waitForStalledMoves(ctx context.Context, catalog *chain.Catal
 	return nil, nil
 }
 
-// listStalledMoves judges by the current replicas, since a joining one has no quorum until it has copied the shard.
+// listStalledMoves judges by the current replicas, since a joining one has no quorum until it has copied the shard. It
+// omits merges, which cannot be cancelled.
 func listStalledMoves(catalog *chain.Catalog, statuses map[string]replicaStatus) (stalled []chain.ShardCode) {
 	hasQuorum := map[chain.ShardCode]bool{}
 	for id, status := range statuses {
@@ -126,7 +127,7 @@ func listStalledMoves(catalog *chain.Catalog, statuses map[string]replicaStatus)
 				continue
 			}
 			shard := catalog.Placement.Shards[held.Code]
-			if !slices.Contains(shard.Replicas, id) {
+			if shard.IsMerge || !slices.Contains(shard.Replicas, id) {
 				continue
 			}
 			hasQuorum[held.Code] = hasQuorum[held.Code] || held.HasQuorum

@@ -119,13 +119,13 @@ func (o *Operator) cancelStalledMoves(ctx context.Context, shards []chain.ShardC
 	return o.finishStep(ctx)
 }
 
-// cancelAbandonedMoves clears Next where it would add a node that is now leaving. That is safe at any time, because
-// every joint quorum included a majority of Replicas.
+// cancelAbandonedMoves clears Next where it would add a node that is now leaving. Except in a merge, that is safe
+// at any time, because every joint quorum included a majority of Replicas.
 func cancelAbandonedMoves(next *chain.Catalog) {
 	hasCancelled := false
 	for code, shard := range next.Placement.Shards {
 		isAbandoned := func(id string) bool { return !slices.Contains(shard.Replicas, id) && next.GetAggregator(id).Leaving }
-		if slices.ContainsFunc(shard.Next, isAbandoned) {
+		if !shard.IsMerge && slices.ContainsFunc(shard.Next, isAbandoned) {
 			next.Placement.Shards[code].Next, hasCancelled = nil, true
 		}
 	}

@@ -41,6 +41,7 @@ type aggregatorStatus struct {
 	Node                 string `json:"node"`
 	ChainRevision        uint64 `json:"chain_revision"`
 	ProtocolVersion      int    `json:"protocol_version"`
+	CatalogFormat        int    `json:"catalog_format"`
 	NewerGatewayRevision uint64 `json:"newer_gateway_revision"`
 }
 

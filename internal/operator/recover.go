@@ -44,7 +44,7 @@ func (o *Operator) Recover(ctx context.Context, options RecoverOptions) error {
 	if err != nil {
 		return err
 	}
-	recovered, err := o.signRecovery(holders, options)
+	recovered, err := o.signRecovery(records, holders, options)
 	if err != nil {
 		return err
 	}
@@ -62,6 +62,11 @@ func (o *Operator) Recover(ctx context.Context, options RecoverOptions) error {
 	o.printLine("signed generation %d", recovered.Snapshot.Head().Generation)
 	if ids := listStoreIDs(recovered.Catalog, func(store *chain.Store) bool { return store.IsMissing }); ids != "" {
 		o.printLine("no answer is complete until these stores' gateways hand back their entries: %s", ids)
+	}
+	for code, shard := range recovered.Catalog.Placement.Shards {
+		if shard.IsMerge {
+			o.printLine("shard %d merges its copies on %v and %v; start all of them", code, shard.Replicas, shard.Next)
+		}
 	}
 	return o.saveProposal(recovered, installedIDs)
 }
@@ -152,17 +157,17 @@ func (o *Operator) mergeCatalogs(holders []catalogfile.Content) (merge *signed.M
 	return merge, selectRevision(revision, snapshots[0].BeganUnsigned()), err
 }
 
-func (o *Operator) signRecovery(holders []catalogfile.Content, options RecoverOptions) (*proposal, error) {
+func (o *Operator) signRecovery(
+	records []*record, holders []catalogfile.Content, options RecoverOptions,
+) (*proposal, error) {
 	merge, revision, err := o.mergeCatalogs(holders)
 	if err != nil {
 		return nil, err
 	}
 	next := merge.Catalog
 	next.Revision = revision
-	// The aggregators can have moved shards since the last header.
-	copyLaterPlacement(next, holders[0].Catalog)
-	if options.Backup != nil && holders[0] == o.directory.Content { // No aggregator has responded.
-		copyLaterPlacement(next, options.Backup.Catalog)
+	if err := o.recoverPlacement(next, records, options.Backup); err != nil {
+		return nil, err
 	}
 	next.Aggregators, err = readAddresses(options.ChainFilePath, next.Aggregators)
 	if err != nil {
@@ -194,9 +199,39 @@ func (o *Operator) signRecovery(holders []catalogfile.Content, options RecoverOp
 	return recovered, err
 }
 
+// recoverPlacement adds to next what no header has: the aggregators' own moves, and the replicas on which each quorum
+// that has responded may have acked states.
+func (o *Operator) recoverPlacement(next *chain.Catalog, records []*record, restored *backup.Backup) error {
+	if len(records) == 0 {
+		copyLaterPlacement(next, o.directory.Catalog)
+		if restored != nil {
+			copyLaterPlacement(next, restored.Catalog)
+		}
+	} else if !records[0].state.IsCommitted {
+		copyLaterPlacement(next, records[0].Catalog)
+	}
+	isMerged := map[signed.Hash]bool{} // The first record of each head is its newest.
+	for _, r := range records {
+		if !r.state.IsCommitted || isMerged[r.Snapshot.HeadHash()] {
+			continue
+		}
+		previous := r.Catalog.Placement
+		if r.Snapshot != nil {
+			previous = r.Snapshot.GetPlacement()
+		}
+		next.Placement, isMerged[r.Snapshot.HeadHash()] = next.MergePlacement(r.Catalog.Placement, previous), true
+	}
+	for _, r := range records {
+		if next.Placement.HasMerge() && r.source.CatalogFormat < chain.CatalogFormat {
+			return fmt.Errorf("aggregator %s cannot merge two placements: %w", r.source.Node, errNotUpgraded)
+		}
+	}
+	return nil
+}
+
 func copyLaterPlacement(target, source *chain.Catalog) {
-	if source.Placement.Number > target.Placement.Number && slices.Equal(source.Aggregators, target.Aggregators) &&
-		len(source.Placement.Shards) == len(target.Placement.Shards) {
+	if source.Placement.Number > target.Placement.Number && !target.Placement.HasMerge() &&
+		slices.Equal(source.Aggregators, target.Aggregators) && len(source.Placement.Shards) == len(target.Placement.Shards) {
 		target.Placement = source.Placement
 	}
 }

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -102,7 +103,12 @@ func (r *Register) buildSuccessor(current *Value, update *signed.Update) (*Value
 	if err != nil {
 		return nil, err
 	}
-	return next, current.Catalog.CheckSuccessor(next.Catalog)
+	return next, current.checkEdit(next)
+}
+
+// checkEdit checks a value that directly follows v.
+func (v *Value) checkEdit(next *Value) error {
+	return cmp.Or(v.Catalog.CheckSuccessor(next.Catalog), v.Catalog.Placement.CheckMergesKept(next.Catalog.Placement))
 }
 
 // CommitPlacement changes the placement of the signed value expected, if the register holds that. It needs no key.
@@ -111,7 +117,7 @@ func (r *Register) CommitPlacement(ctx context.Context, expected *Value, placeme
 	part := &unsignedPart{expected.Catalog.Revision + 1, placement, r.GetStatus().ExcludedIDs}
 	next, err := newSignedValue(expected.Snapshot, part)
 	if err == nil {
-		err = expected.Catalog.CheckSuccessor(next.Catalog)
+		err = expected.checkEdit(next)
 	}
 	if err == nil {
 		_, err = r.compareAndSwap(ctx, expected, next)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/refusal"
 )
 
 func TestGatewaysRestoreALostEdit(t *testing.T) {
@@ -31,5 +32,14 @@ func TestAdoptionKeepsTheReplicas(t *testing.T) {
 		f.requireEverywhere("three replicas", func(s *Status) bool {
 			return s.Snapshot.Includes(lost) && len(s.Catalog.Placement.Shards[0].Replicas) == 3
 		})
+		f.requireEverywhere("a merge with the signed replica", func(s *Status) bool {
+			shard := s.Catalog.Placement.Shards[0]
+			return shard.IsMerge && len(shard.Next) == 1 && s.Catalog.Placement.Number > lost.GetPlacement().Number
+		})
+		base, cancelled := f.signEdit(func(catalog *chain.Catalog) {
+			catalog.Placement.Number++
+			catalog.Placement.Shards[0] = chain.Shard{Replicas: catalog.Placement.Shards[0].Replicas}
+		})
+		f.requireRefusal(f.commitSnapshot(0, base, cancelled), refusal.Invalid)
 	})
 }

@@ -139,7 +139,7 @@ func (v *Value) buildDescendant(snapshot *signed.Snapshot) (*Value, error) {
 
 // keepLaterPlacement returns next, or its successor with the placement of v if the aggregators have committed that
 // after the one of next. A header that is signed without a quorum may lack their repairs, and to undo a repair would
-// delete the copies that it has made.
+// return its shards to a node that has failed.
 func (v *Value) keepLaterPlacement(next *Value) (*Value, error) {
 	if v.getUnsignedPart() == nil || v.Snapshot == nil || !next.Snapshot.Contains(v.Snapshot.HeadHash()) ||
 		v.Catalog.Placement.Number <= next.Catalog.Placement.Number {
@@ -148,25 +148,21 @@ func (v *Value) keepLaterPlacement(next *Value) (*Value, error) {
 	return v.buildAdoption(next.Snapshot, next.Catalog.Revision)
 }
 
-// buildAdoption returns the successor with joined, which includes v.Snapshot. A shard keeps its replicas unless one has
-// been removed: they may hold acked or restored data, which only a move carries to the replicas that were signed.
-// Its revision also exceeds usedRevision.
+// buildAdoption returns the successor with joined, which includes v.Snapshot. The replicas of v may hold acked or
+// restored data, and so may those that joined has signed; see chain.Catalog.MergePlacement. Its revision also exceeds
+// usedRevision.
 func (v *Value) buildAdoption(joined *signed.Snapshot, usedRevision uint64) (*Value, error) {
 	catalog, err := joined.BuildCatalog()
 	if err != nil {
 		return nil, err
 	}
-	part := &unsignedPart{max(v.Catalog.Revision, catalog.Revision, usedRevision) + 1, v.Catalog.Clone().Placement, nil}
-	isRemoved := func(id string) bool { return catalog.GetAggregator(id) == nil }
-	for code, shard := range catalog.Placement.Shards {
-		if code == len(part.Placement.Shards) {
-			part.Placement.Shards = append(part.Placement.Shards, shard)
-		} else if slices.ContainsFunc(part.Placement.Shards[code].ListMembers(), isRemoved) {
-			part.Placement.Shards[code] = shard
-		} else {
-			continue
-		}
-		part.Placement.Number = max(v.Catalog.Placement.Number, catalog.Placement.Number) + 1
+	previous := v.Catalog.Placement
+	if v.Snapshot != nil {
+		previous = v.Snapshot.GetPlacement()
+	}
+	part := &unsignedPart{
+		Revision:  max(v.Catalog.Revision, catalog.Revision, usedRevision) + 1,
+		Placement: catalog.MergePlacement(v.Catalog.Placement, previous),
 	}
 	next, err := newSignedValue(joined, part)
 	if err != nil {

@@ -87,7 +87,7 @@ func (c *Controller) runStep(ctx context.Context) (blockedShards []chain.ShardCo
 	return p.blockedShards
 }
 
-// listAffectedShards returns the shards of nodeID that are being repaired, or have a member that has failed.
+// listAffectedShards returns the shards of nodeID that are being repaired or merged, or have a failed member.
 func listAffectedShards(
 	catalog *chain.Catalog, nodeID string, silences map[string]time.Duration,
 ) (shards []chain.ShardCode) {
@@ -96,7 +96,7 @@ func listAffectedShards(
 	for code := range chain.ShardCode(len(catalog.Placement.Shards)) {
 		shard := catalog.Placement.Shards[code]
 		if slices.Contains(shard.Replicas, nodeID) &&
-			(catalog.Placement.IsRepairing(code) || slices.ContainsFunc(shard.ListMembers(), hasFailed)) {
+			(shard.IsMerge || catalog.Placement.IsRepairing(code) || slices.ContainsFunc(shard.ListMembers(), hasFailed)) {
 			shards = append(shards, code)
 		}
 	}

@@ -113,8 +113,8 @@ func replaceID(ids []string, removedID, addedID string) []string {
 	return result
 }
 
-// advanceMove leaves an operator's move to its command, unless it waits for a failed node. To cancel is safe at any
-// time, because every joint quorum included a majority of the replicas.
+// advanceMove leaves an operator's move to its command, unless it waits for a failed node. To cancel any move but a
+// merge is safe at any time, because every joint quorum included a majority of the replicas.
 func (p *planner) advanceMove(code chain.ShardCode) {
 	shard := p.next.Shards[code]
 	isRepair := p.catalog.Placement.IsRepairing(code)
@@ -124,8 +124,9 @@ func (p *planner) advanceMove(code chain.ShardCode) {
 		return !slices.Contains(failedIDs, id) && !isSilentTarget
 	}
 	switch {
-	case isRepair && p.canFinishGroup(shard):
+	case (isRepair || shard.IsMerge) && p.canFinishGroup(shard):
 		p.setShard(code, chain.Shard{Replicas: shard.Next})
+	case shard.IsMerge:
 	case isRepair && !shard.CanFinishMove(mayCatchUp), !isRepair && len(failedIDs) > 0:
 		p.setShard(code, chain.Shard{Replicas: shard.Replicas})
 	}

@@ -55,6 +55,7 @@
 //	R3         outdated.go          a sole replica does not decide under a catalog that it knows to be old
 //	R4         fork.go              a restored state yields only to one that has its days
 //	R5         placement.go         no replica recovers under a placement that its shard has left
+//	H1, H2     handover.go          a shard changes owners only by a copy
 //	Q1         quorum.go            no quorum mixes a lost vote with one from after its recovery
 //	E1, E2     exclusion_rules.go   no decision depends on an excluded replica
 //	F1, F2     conflict.go          a fenced gateway's dates are a gap

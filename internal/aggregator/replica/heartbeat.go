@@ -31,7 +31,9 @@ func (n *Node) VisitPeers(visit func(PeerHealth) (isInUse bool)) {
 
 // needsHeartbeats includes every peer that seems unhealthy, so that its return is noticed at once.
 func (p *peer) needsHeartbeats(now time.Duration) bool {
-	return p.sharesShard || now < p.watchedUntil || p.isSlow || p.probes.GetPendingCount() > 0 || now >= p.responsiveUntil
+	isHandingOver := p.isSuccessor || len(p.uncopiedCounts) > 0
+	return p.sharesShard || isHandingOver || now < p.watchedUntil || p.isSlow ||
+		p.probes.GetPendingCount() > 0 || now >= p.responsiveUntil
 }
 
 func (n *Node) sendHeartbeats(now time.Duration) {

@@ -65,6 +65,8 @@ func (s *stalledNode) ReadDelta(_ *wire.Fetch, _ wire.Block_Encoding, done func(
 	s.operations = append(s.operations, func(err error) { done(&wire.Delta{}, err) })
 }
 
+func (*stalledNode) DropShards([]chain.ShardCode, uint64) {}
+
 func (s *stalledNode) sendRequest(store chain.StoreCode, request *wire.GatewayMessage) {
 	session := NewSession(store, func(reply *wire.AggregatorMessage) { s.replies = append(s.replies, reply) })
 	s.node.HandleGatewayMessage(session, request)

@@ -126,6 +126,7 @@ func (n *Node) sendStatus(p *peer, status *wire.Status) {
 	if n.state.sequence > status.FromSequence && p.sharesShard {
 		status.State = n.buildReportedState()
 	}
+	n.addHandover(p, status)
 	status.ToSequence = n.sequence
 	status.DelayMs, status.IsSlow = uint32(n.detector.GetDelay()/time.Millisecond)+1, n.IsSlow()
 	p.sentSequence, p.isSubscribed = n.sequence, p.sharesShard

@@ -43,6 +43,7 @@ type peer struct {
 	repliedProbeID uint64
 	outbox
 	stall
+	peerHandover
 }
 
 // hasReplied reports whether the report is at least as new as the peer's receipt of the probe probeID or a later one.
@@ -129,7 +130,7 @@ func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 // are not ready and so count toward no ack, claim or barrier.
 func (n *Node) discardReport(p *peer) {
 	n.setReportPresence(p, false)
-	p.sequence, p.minProbeID, p.state = 0, n.nextProbeID, nil
+	p.sequence, p.minProbeID, p.state, p.copiedShards = 0, n.nextProbeID, nil, nil
 	for _, sh := range n.heldShards {
 		m := sh.getMember(p)
 		if m == nil {
@@ -172,6 +173,7 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 		if isKnown && p.repliedAt-sentAt < stallTimeout+n.getAllowedRoundTrip(p) {
 			p.promptProbeSentAt = sentAt
 		}
+		n.recordCopiedShards(p, status.CopiedShards)
 	}
 	if status.ToSequence <= p.sequence {
 		return
@@ -181,6 +183,9 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 	changed := n.setPeerEntries(p, status.Entries)
 	if status.State != nil {
 		changed = append(changed, n.setPeerState(p, status.State)...)
+	}
+	if status.FormerStores != nil || status.FromSequence == 0 {
+		changed = append(changed, n.setFormerStates(p, status.FormerStores.GetEntries())...)
 	}
 	if status.FromSequence == 0 {
 		// Fetches start in this order, and a rebuild that goes shard by shard writes fewer files.

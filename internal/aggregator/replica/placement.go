@@ -21,10 +21,11 @@ func (n *Node) confirmPlacement(sh *shard) bool {
 }
 
 // hasPlacementWitnesses reports whether a move would have needed a member that has already recovered. It needs a
-// majority and, by E1, every member that has committed an exclusion.
+// majority and, by E1, every member that has committed an exclusion. A member counts only once it is ready for every
+// store, since H2 may hold back the others.
 func (sh *shard) hasPlacementWitnesses() bool {
-	recovered := sh.selectMembers(func(m *member) bool { return m.unreadyCount < len(sh.stores) })
-	return recovered.Has(sh.self.index) || !(^recovered).HasMajorityOf(sh.Current) || sh.FindCommittedSet() != 0
+	recovered := sh.selectMembers(func(m *member) bool { return m.unreadyCount == 0 })
+	return sh.self.unreadyCount < len(sh.stores) || !(^recovered).HasMajorityOf(sh.Current) || sh.FindCommittedSet() != 0
 }
 
 // mayHaveMovedToUnreported reports whether all intact replicas of a later placement can be among the unreported

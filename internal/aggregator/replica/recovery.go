@@ -33,6 +33,7 @@ func (n *Node) resetStore(s *store) {
 // startIncarnation makes the peers discard what they know about this node, and the reverse.
 func (n *Node) startIncarnation() {
 	n.incarnation = n.GetRandom()
+	n.loadFormerShards()
 	for _, p := range n.peers {
 		p.isSubscribed = false
 		n.discardReport(p)
@@ -55,7 +56,7 @@ func (n *Node) recoverStore(s *store) {
 	if !n.canRecover(sh) || s.hasRivalAtHead() || !s.hasMergedReadyQuorum() && !s.hasMergedRequired() {
 		return
 	}
-	if !sh.hasSoleReplica() && !n.confirmPlacement(sh) {
+	if n.awaitsFormerReplica(s) || !sh.hasSoleReplica() && !n.confirmPlacement(sh) {
 		return
 	}
 	if n.state.conflicts[s.code] != nil && !n.state.isSaved() {

@@ -28,7 +28,9 @@ const (
 	avoidanceInterval = 30 * time.Second
 )
 
-func (s *store) needsFetch() bool { return s.shard != nil && s.canWrite() && s.selectSources() != 0 }
+func (s *store) needsFetch() bool {
+	return s.shard != nil && s.canWrite() && (s.selectSources() != 0 || s.isBehindFormer())
+}
 
 // scheduleFetch starts anti-entropy for a store that is behind. Entries say exactly who is ahead, so there is no
 // periodic comparison of states, and any forward or repair may be dropped. A store has at most one fetch, scheduled or
@@ -63,11 +65,11 @@ func (n *Node) startFetches() {
 	}
 }
 
-// startFetch asks a responsive peer that is ahead. The choice rotates by store and by retry, which spreads a rebuild.
-func (n *Node) startFetch(s *store) {
+// listSources returns the responsive members that are ahead or, without one, the former replicas that are.
+func (n *Node) listSources(s *store) (candidates []*peer) {
 	sources := s.selectSources() & n.selectResponsive(s.shard)
 	if sources == 0 {
-		return
+		return n.listFormerSources(s)
 	}
 	// Barriers wait for a ready store, and a paused peer counts as responsive for responseTimeout.
 	prompt := sources & s.shard.selectSelfAndPeers(func(p *peer) bool { return !p.isSkipped })
@@ -79,12 +81,25 @@ func (n *Node) startFetch(s *store) {
 		s.fetchCount == 0 {
 		sources = usual
 	}
-	candidates := slices.DeleteFunc(slices.Clone(s.shard.members), func(m *member) bool { return !sources.Has(m.index) })
+	for _, m := range s.shard.members {
+		if sources.Has(m.index) {
+			candidates = append(candidates, m.peer)
+		}
+	}
+	return candidates
+}
+
+// startFetch asks a responsive peer that is ahead. The choice rotates by store and by retry, which spreads a rebuild.
+func (n *Node) startFetch(s *store) {
+	candidates, now := n.listSources(s), n.GetTime()
+	if len(candidates) == 0 {
+		return
+	}
 	index := int(s.code)
 	if s.fetchCount > 0 {
-		index = 1 + slices.IndexFunc(candidates, func(m *member) bool { return m.peer == s.lastSource })
+		index = 1 + slices.Index(candidates, s.lastSource)
 	}
-	s.fetchPeer = candidates[index%len(candidates)].peer
+	s.fetchPeer = candidates[index%len(candidates)]
 	s.lastSource = s.fetchPeer
 	s.fetchTime = now + fetchTimeout<<min(s.fetchCount, maxFetchDoublings)
 	s.fetchCount++
@@ -156,7 +171,8 @@ func (n *Node) IsFetchHedged(code chain.StoreCode) bool {
 // expireFetches ends the fetches that are no longer needed, and schedules again those whose reply is overdue.
 func (n *Node) expireFetches(now time.Duration) {
 	n.fetching = slices.DeleteFunc(n.fetching, func(s *store) bool {
-		isPending := s.shard != nil && s.isBehind() && now < s.fetchTime && now < s.fetchPeer.responsiveUntil
+		isNeeded := s.shard != nil && (s.isBehind() || s.isBehindFormer())
+		isPending := isNeeded && now < s.fetchTime && now < s.fetchPeer.responsiveUntil
 		if isPending && !s.shouldHedgeFetch() {
 			return false
 		}
@@ -171,14 +187,16 @@ func (n *Node) expireFetches(now time.Duration) {
 // cells may not be those from which the cached deltas continue.
 func (n *Node) serveFetch(p *peer, fetch *wire.Fetch) {
 	s := n.getStore(fetch.Store)
-	if s == nil {
+	if s == nil && !n.isFormerStore(fetch.Store) {
 		return
 	}
-	if deltas, size := s.listRecentDeltas(fetch); len(deltas) > 0 && fetch.Manifest == nil {
-		for _, delta := range deltas {
-			n.sendRepair(p, getPriority(size), delta) // One priority keeps them in order.
+	if s != nil && fetch.Manifest == nil {
+		if deltas, size := s.listRecentDeltas(fetch); len(deltas) > 0 {
+			for _, delta := range deltas {
+				n.sendRepair(p, getPriority(size), delta) // One priority keeps them in order.
+			}
+			return
 		}
-		return
 	}
 	n.Disk.ReadDelta(fetch, wire.Block_COLUMNS, func(delta *wire.Delta, err error) {
 		if err != nil {

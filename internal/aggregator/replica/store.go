@@ -34,6 +34,7 @@ type store struct {
 	shard   *shard   // Nil after the shard has moved away.
 	entries []*entry // Indexed like shard.members.
 	local   entry
+	formers []formerState
 	summary *wire.Summary
 
 	// A local state passes through uncommitted (ascending), committed (announced by a quorum), publishing and visible.
@@ -121,7 +122,8 @@ func (n *Node) advanceStore(s *store) {
 	}
 	n.scheduleFetch(s)
 	s.trackFork()
-	if !s.local.isReady || s.mustRetryWrite || s.isBehind() {
+	s.trackCopies()
+	if !s.local.isReady || s.mustRetryWrite || s.isBehind() || s.isBehindFormer() {
 		n.scheduleMaintenance(s)
 	}
 }

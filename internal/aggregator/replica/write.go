@@ -81,6 +81,11 @@ func (n *Node) startQueuedWrite(s *store) {
 			promise = e.promise
 		}
 	}
+	for _, former := range s.formers { // Without its promise, a state from a backup would look current.
+		if s.needsFormerState(former) && former.promisedEpoch > promise.Epoch {
+			promise = crdt.Promise{Epoch: former.promisedEpoch}
+		}
+	}
 	if promise.Epoch > s.local.getMinEpoch() {
 		if !s.local.isReady {
 			promise.Claimant = 0 // An earlier incarnation may have promised this epoch to another claimant.
@@ -142,6 +147,7 @@ func (n *Node) finishWrite(s *store, err error) {
 	n.writeDeadline = n.GetTime() + diskTimeout
 	n.recordWriteResult(err)
 	if s.shard == nil {
+		n.recordFormerWrite(s.code)
 		return
 	}
 	summary, promise := n.Disk.GetRecord(s.code)

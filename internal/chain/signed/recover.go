@@ -27,7 +27,7 @@ type Merge struct {
 
 // MergeSnapshots joins others with base, and merges those that have forked from it. Every code of base keeps its
 // meaning, as does every other code that base has not allocated. Revocations are the union, each store has its last
-// entry, the settings are the last that changed, and the aggregators and the placement are those of base.
+// entry, the settings are the last that changed, and no branch's aggregators or moves are undone.
 func MergeSnapshots(base *Snapshot, others ...*Snapshot) (*Merge, error) {
 	branches, err := joinBranches(append([]*Snapshot{base}, others...))
 	if err != nil {
@@ -39,20 +39,21 @@ func MergeSnapshots(base *Snapshot, others ...*Snapshot) (*Merge, error) {
 		return nil, err
 	}
 	slices.SortStableFunc(branches, func(a, b *Snapshot) int {
-		return compareHeaders(a.history.findLastSharedChange(), b.history.findLastSharedChange())
+		return compareHeaders(a.history.findLastChange(getSharedHash), b.history.findLastChange(getSharedHash))
 	})
 	m := &Merge{branches: branches, union: buildUnion(branches)}
 	m.Catalog = m.union.BuildSections()
 	catalog := m.Catalog
 	catalog.Regions = baseCatalog.Regions
 	catalog.Departments, catalog.Products = baseCatalog.Departments, baseCatalog.Products
-	catalog.Aggregators, catalog.Placement = baseCatalog.Aggregators, baseCatalog.Placement
 	catalog.AnalystTokens, catalog.StoreGroups = baseCatalog.AnalystTokens, baseCatalog.StoreGroups
 	catalog.UserSections = baseCatalog.UserSections
 	for _, branch := range branches {
 		m.mergeSections(branch.BuildSections())
 		m.IsCentralMissing = m.IsCentralMissing || !branch.HasCentral()
 	}
+	m.mergeAggregators(base)
+	m.mergePlacement(base)
 	catalog.ClosureRules = slices.Clone(catalog.ClosureRules)
 	for index, rule := range catalog.ClosureRules {
 		catalog.ClosureRules[index].Regions = m.translateRegions(m.union, rule.Regions...)
@@ -88,10 +89,13 @@ func joinBranches(snapshots []*Snapshot) (branches []*Snapshot, err error) {
 	return branches, nil
 }
 
-func (h *history) findLastSharedChange() *decodedHeader {
+func getSharedHash(header *Header) Hash { return header.Shared }
+
+// findLastChange returns the last header in which the hash that getHash selects is not that of a parent.
+func (h *history) findLastChange(getHash func(*Header) Hash) *decodedHeader {
 	return h.headers[h.findLastIndex(func(header *decodedHeader) bool {
 		return !slices.ContainsFunc(header.Parents, func(parent Hash) bool {
-			return h.byHash[parent].Shared == header.Shared
+			return getHash(&h.byHash[parent].Header) == getHash(&header.Header)
 		})
 	})]
 }

@@ -61,6 +61,9 @@ func (s *Snapshot) Digest() Hash {
 	return sha256.Sum256(content)
 }
 
+// GetPlacement returns the placement that the head has signed, which the caller must not modify.
+func (s *Snapshot) GetPlacement() chain.Placement { return s.placement.value }
+
 // HasCentral reports whether s has the central sections of its head.
 func (s *Snapshot) HasCentral() bool { return s.central != nil && s.central.hash == s.Head().Central }
 

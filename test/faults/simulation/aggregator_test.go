@@ -84,7 +84,7 @@ func (a *aggregator) startProcess() {
 		GetTime: func() time.Duration { return w.now }, MaxQueuedPushBytes: 128 << 20,
 		IsSaturated: func() bool { return false }, SoleReplicaDelay: 700 * time.Millisecond,
 	}, a.catalog, a.catalog.Placement.Number)
-	p.dropForeignShards()
+	p.readRecords()
 	w.scheduleRepeatedly(60*time.Millisecond, func() bool {
 		if w.now >= a.pausedUntil {
 			p.runStep(p.node.Tick)
@@ -159,17 +159,23 @@ func (p *process) installCatalog(catalog *chain.Catalog) {
 		p.catalog = catalog
 		p.db.SetCatalog(catalog)
 		p.node.SetCatalog(catalog, catalog.Placement.Number)
-		p.dropForeignShards()
+		p.readRecords()
 	}
 }
 
-func (p *process) dropForeignShards() {
-	for _, store := range p.catalog.Stores {
-		if !isMember(p.catalog, store.Code, p.id) {
-			_ = p.db.DropShard(store.Shard) // The next start repeats it.
-		}
-	}
-	p.readRecords()
+func (p *process) DropShards(shards []chain.ShardCode, catalogDigest uint64) {
+	p.world.schedule(0, func() {
+		p.runStep(func() {
+			if p.catalog.Placement.Number != catalogDigest {
+				return
+			}
+			for _, code := range shards {
+				p.world.checkDeletion(p, code)
+				_ = p.db.DropShard(code) // The next start repeats it.
+			}
+			p.readRecords()
+		})
+	})
 }
 
 func (p *process) Send(nodeID string, _ wire.Priority, message *wire.PeerMessage) {

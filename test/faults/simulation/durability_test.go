@@ -27,6 +27,9 @@ func (w *world) checkDurability() {
 	for store := range chain.StoreCode(storeCount) {
 		code, newest := w.catalog.Stores[store].Shard, w.history[store].newest
 		replicas, isHolder := w.catalog.Placement.Shards[code].Replicas, matchHead(store, newest)
+		if w.hasSkippedMove[code] {
+			continue
+		}
 		if holders := w.listHolders(replicas, isHolder); 2*len(holders) <= len(replicas) {
 			w.reportFailure("store %d: %+v is decided, but of %v only %v hold it", store, newest, replicas, holders)
 		}
@@ -38,6 +41,28 @@ func (w *world) checkDurability() {
 			if isTrusted && !isHolder(a) && 2*len(w.listHolders(inSync, isHolder)) <= len(replicas) {
 				w.reportFailure("store %d: %+v is decided outside the in-sync set %v that %s has saved", store, newest, inSync, id)
 			}
+		}
+	}
+}
+
+// checkDeletion requires a majority of a shard's owners to hold each decided state that p is about to delete. Those are
+// the replicas under the catalog of p or, if they have since handed the shard on, under a later one.
+func (w *world) checkDeletion(p *process, code chain.ShardCode) {
+	for store := range chain.StoreCode(storeCount) {
+		deleted := crdt.GetHead(p.durable[store])
+		if p.catalog.Stores[store].Shard != code || p.durable[store] == nil {
+			continue
+		}
+		w.recordEvent("shard deleted", p.id, code, deleted)
+		if newest := w.history[store].newest; newest.Less(deleted) {
+			deleted = newest
+		}
+		isHeld := func(catalog *chain.Catalog) bool {
+			replicas := catalog.Placement.Shards[code].Replicas
+			return 2*len(w.listHolders(replicas, matchHead(store, deleted))) > len(replicas)
+		}
+		if !isHeld(p.catalog) && !isHeld(w.catalog) {
+			w.reportFailure("store %d: %s deletes the decided %+v, which no majority of its owners holds", store, p.id, deleted)
 		}
 	}
 }

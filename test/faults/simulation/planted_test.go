@@ -43,6 +43,12 @@ var plantedQuorumBugs = []plantedBug{
 	{"a quorum of sources need not be ready", "recovery.go", "&s.selectReady()&unbound", "&unbound"},
 }
 
+var plantedHandoverBugs = []plantedBug{
+	{"a catalog alone deletes a shard", "handover.go", "len(entries[code]) > 0", "false"},
+	{"one copy is enough to delete a shard", "handover.go", "2*count > len(ids)", "count > 0"},
+	{"a recovery ignores former replicas", "recovery.go", "n.awaitsFormerReplica(s) || ", ""},
+}
+
 var plantedRegisterBugs = []plantedBug{
 	{"a restarted node votes at once", "../control/vote.go", "!p.isMerged && n.isVoter(p.id)", "false"},
 	{"recovery counts a delayed report", "../control/vote.go", " && p.isConfirmed()", ""},
@@ -65,6 +71,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func TestPlantedQuorumBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestPromisesHoldWithFiveReplicas", plantedQuorumBugs)
+}
+
+func TestPlantedHandoverBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestPromisesHoldWhenPlacementsSkipMoves", plantedHandoverBugs)
 }
 
 func TestPlantedRegisterBugsAreCaught(t *testing.T) {

@@ -34,6 +34,9 @@ type world struct {
 	history     [storeCount]storeHistory
 	till        till
 
+	// hasSkippedMove marks the shards whose replicas have changed without a move, until they hold the newest state.
+	hasSkippedMove [2]bool
+
 	finishesAsRepair    bool          // Moves end by the rule of automatic repair, which skips silent replicas.
 	reservesVersions    bool          // Each cellSource announces its releases, and sends them in parts.
 	isScripted          bool          // No random faults and no random sales.
