@@ -1,6 +1,9 @@
 package client
 
-import "fmt"
+import (
+	"fmt"
+	"net/http"
+)
 
 // The values of Error.Code that callers and the Analyst's failover distinguish.
 const (
@@ -25,6 +28,12 @@ type Error struct {
 // NewError returns an Error with a formatted message.
 func NewError(status int, code, format string, arguments ...any) *Error {
 	return &Error{Status: status, Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// IsTemporary reports whether the same request can succeed later or at another node. So it can after a reply that is
+// not the server's own, such as a proxy's 429, which has CodeInternal.
+func (e *Error) IsTemporary() bool {
+	return e.Status >= http.StatusInternalServerError || e.Code == CodeInternal
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d %s)", e.Message, e.Status, e.Code) }

@@ -41,7 +41,7 @@ func init() {
 		}
 		defer analyst.Close()
 		if *postgresURL != "" {
-			f.Destination, err = feed.NewPostgresDestination(*postgresURL)
+			f.Destination, err = feed.NewPostgresDestination(*postgresURL, f.GetTransactionTimeout())
 		} else {
 			f.Destination, err = feed.NewParquetDestination(*parquetDirectory)
 		}

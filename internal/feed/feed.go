@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,9 +16,9 @@ import (
 
 const (
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 5 * time.Second
-	// applyTimeout bounds a transaction, so that a silent database is retried.
-	applyTimeout     = 10 * time.Minute
-	progressInterval = 10 * time.Second
+	// transactionTimeout makes a feed without Once retry a silent database.
+	transactionTimeout = 10 * time.Minute
+	progressInterval   = 10 * time.Second
 )
 
 // Destination holds the tables. A crash leaves them, and the cursor, as they were after some page.
@@ -52,6 +51,14 @@ type Feed struct {
 	logTime, progressTime   time.Time
 }
 
+// GetTransactionTimeout returns the time limit of a database's transaction.
+func (f *Feed) GetTransactionTimeout() time.Duration {
+	if f.Once {
+		return f.Timeout
+	}
+	return transactionTimeout
+}
+
 // Run retries every failure that can be temporary. Without Once, it returns nil when ctx ends.
 func (f *Feed) Run(ctx context.Context) error {
 	f.logTime, f.progressTime = time.Now(), time.Now()
@@ -63,7 +70,7 @@ func (f *Feed) Run(ctx context.Context) error {
 		switch {
 		case err == nil, ctx.Err() != nil && !f.Once:
 			return nil
-		case ctx.Err() != nil, isPermanent, isRefusal && refusal.Status < http.StatusInternalServerError:
+		case ctx.Err() != nil, isPermanent, isRefusal && !refusal.IsTemporary():
 			return err
 		case f.Once && stallDuration >= f.Timeout:
 			return fmt.Errorf("no progress within --timeout %s: %w", f.Timeout, err)
@@ -108,12 +115,17 @@ func (f *Feed) copyPages(ctx context.Context) error {
 }
 
 func (f *Feed) fetchPages(ctx context.Context, cursor string, pages chan<- *client.Changes) error {
+	// A saved cursor can be within a pass that began long ago, whose end shows nothing about the stores before it.
+	isResumedPass := cursor != ""
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, f.Timeout)
 		page, err := f.ReadChanges(pageContext, cursor)
 		cancel()
 		if err != nil {
 			return err
+		}
+		if isResumedPass && !page.HasMore {
+			isResumedPass, page.HasMore = false, true
 		}
 		select {
 		case pages <- page:
@@ -135,12 +147,10 @@ func (f *Feed) fetchPages(ctx context.Context, cursor string, pages chan<- *clie
 }
 
 func (f *Feed) applyPage(ctx context.Context, page *client.Changes) error {
-	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
-	defer cancel()
 	if err := f.Destination.ApplyPage(ctx, page); err != nil {
 		return err
 	}
-	if page.HasMore || len(page.Unavailable) == 0 || !f.Once {
+	if page.HasMore && len(page.StoreDays) > 0 || len(page.Unavailable) == 0 || !f.Once {
 		f.progressTime = time.Now()
 	}
 	f.storeDayCount += len(page.StoreDays)

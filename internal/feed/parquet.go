@@ -3,10 +3,13 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -30,6 +33,8 @@ type parquetDestination struct {
 	directory     *vfs.LockedDirectory
 	fileRetention time.Duration
 	commitTime    time.Time
+	// isCatchingUp is the last page's HasMore.
+	isCatchingUp bool
 
 	// These include the pages that are not committed yet. manifest is nil after a failure.
 	manifest *manifest
@@ -97,9 +102,16 @@ func (d *parquetDestination) LoadCursor(context.Context) (string, error) {
 		err := visitParquetRows(d.getPath(daysTable, number), func(row parquet.Row) {
 			d.addLocation(parseLocation(row, d.batches[number]))
 		})
+		if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
 		if err != nil {
 			return "", permanentError{fmt.Errorf("%w; if the file is lost, load the chain into an empty directory", err)}
 		}
+	}
+	// A commit needs free space, so it must not be the only step that frees any.
+	if err := d.deleteUnusedFiles(m); err != nil {
+		return "", err
 	}
 	d.manifest = m
 	return m.Cursor, nil
@@ -136,8 +148,10 @@ func (d *parquetDestination) ApplyPage(ctx context.Context, page *model.Changes)
 	d.manifest.Cursor = page.Cursor
 	isDue := time.Since(d.commitTime) >= maxCommitInterval || d.openBatch != nil && d.openBatch.rowCount >= maxBatchRows
 	if !page.HasMore {
-		d.manifest.CaughtUpAt, isDue = time.Now().UTC(), isDue || d.openBatch != nil || d.manifest.LastFile != lastFile
+		d.manifest.CaughtUpAt = time.Now().UTC()
+		isDue = isDue || d.isCatchingUp || d.openBatch != nil || d.manifest.LastFile != lastFile
 	}
+	d.isCatchingUp = page.HasMore
 	if err == nil && isDue {
 		err = d.commitBatch()
 		if err == nil {

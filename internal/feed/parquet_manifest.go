@@ -37,7 +37,10 @@ func formatFileName(tableName string, number int64) string {
 	return fmt.Sprintf("%s-%010d.parquet", tableName, number)
 }
 
-var fileNamePattern = regexp.MustCompile(`^([a-z_]+)-\d{10}\.parquet$`)
+var (
+	viewedFilePattern = regexp.MustCompile(`([a-z_]+)-\d{10}\.parquet`)
+	fileNamePattern   = regexp.MustCompile("^" + viewedFilePattern.String() + "$")
+)
 
 // readManifest returns an empty one for a new directory. It refuses a directory with another program's files.
 func readManifest(directory string) (*manifest, error) {
@@ -83,7 +86,7 @@ func (d *parquetDestination) commitManifest() error {
 		return err
 	}
 	d.commitTime = time.Now()
-	return d.deleteUnusedFiles()
+	return d.deleteUnusedFiles(d.manifest)
 }
 
 // pathEscaper keeps a path from ending DuckDB's string, and from being read as a glob.
@@ -116,9 +119,17 @@ func (d *parquetDestination) retireFile(t *table, number int64) error {
 	return os.Chtimes(d.getPath(t, number), time.Time{}, time.Now())
 }
 
-func (d *parquetDestination) deleteUnusedFiles() error {
+// deleteUnusedFiles keeps the files of m, and those of views.sql, which a crash can leave one commit behind.
+func (d *parquetDestination) deleteUnusedFiles(m *manifest) error {
+	views, err := os.ReadFile(filepath.Join(d.path, viewsName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	isUsed := map[string]bool{}
-	for name, numbers := range d.manifest.Files {
+	for _, name := range viewedFilePattern.FindAll(views, -1) {
+		isUsed[string(name)] = true
+	}
+	for name, numbers := range m.Files {
 		for _, number := range numbers {
 			isUsed[formatFileName(name, number)] = true
 		}
@@ -126,7 +137,7 @@ func (d *parquetDestination) deleteUnusedFiles() error {
 	entries, err := os.ReadDir(d.path)
 	for _, entry := range entries {
 		match := fileNamePattern.FindStringSubmatch(entry.Name())
-		if match == nil || d.manifest.Files[match[1]] == nil || isUsed[entry.Name()] {
+		if match == nil || m.Files[match[1]] == nil || isUsed[entry.Name()] {
 			continue
 		}
 		if info, statErr := entry.Info(); statErr == nil && time.Since(info.ModTime()) >= d.fileRetention {

@@ -1,7 +1,7 @@
 package feed
 
 import (
-	"fmt"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
-
-	"github.com/storesum/storesum/client/model"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -28,15 +26,7 @@ func applyAfterRestart(t *testing.T, directory string, dayCount int, cents int64
 	defer destination.Close()
 	_, err = destination.LoadCursor(t.Context())
 	requireNoError(t, err)
-	page := &model.Changes{Cursor: fmt.Sprint(cents), Dimensions: &model.Dimensions{}}
-	for index := range dayCount {
-		amounts := model.Amounts{SalesCents: cents}
-		page.StoreDays = append(page.StoreDays, model.StoreDay{
-			Store: "S1", Day: fmt.Sprint("2025-01-0", index+1), Amounts: amounts,
-			Categories: []model.CategoryRow{{Amounts: amounts}},
-		})
-	}
-	requireNoError(t, destination.ApplyPage(t.Context(), page))
+	requireNoError(t, destination.ApplyPage(t.Context(), buildPage(dayCount, cents)))
 }
 
 func listFileNames(t *testing.T, directory string) (names []string) {
@@ -96,5 +86,27 @@ func TestReplacedFilesAreDeletedAfterTheirRetention(t *testing.T) {
 	}
 	if totalCents != 70+70+100 {
 		t.Fatalf("the remaining files have %d cents of sales, expected 240 after compaction", totalCents)
+	}
+}
+
+// On a full disk, no commit succeeds until the replaced files are gone.
+func TestExpiredFilesAreDeletedWithoutACommit(t *testing.T) {
+	for _, areViewsCurrent := range []bool{true, false} {
+		directory := t.TempDir()
+		applyAfterRestart(t, directory, 1, 100)
+		firstViews, err := os.ReadFile(filepath.Join(directory, viewsName))
+		requireNoError(t, err)
+		applyAfterRestart(t, directory, 1, 70)
+		if !areViewsCurrent { // A crash came between the manifest and the views.
+			requireNoError(t, os.WriteFile(filepath.Join(directory, viewsName), firstViews, 0o600))
+		}
+		backdateFiles(t, directory)
+		destination, err := NewParquetDestination(directory)
+		requireNoError(t, err)
+		_, err = destination.LoadCursor(t.Context())
+		requireNoError(t, errors.Join(err, destination.Close()))
+		if slices.Contains(listFileNames(t, directory), formatFileName(storesTable.name, 1)) == areViewsCurrent {
+			t.Errorf("the directory has %q; views.sql is current: %t", listFileNames(t, directory), areViewsCurrent)
+		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -17,37 +19,59 @@ import (
 
 const (
 	connectTimeout = 10 * time.Second
+	// defaultStallTimeout is how long a paused or cut-off feed can hold the cursor's row.
+	defaultStallTimeout = time.Minute
 	// invalidSchemaCode is the SQLSTATE for a search_path without a schema that the user may use.
 	invalidSchemaCode = "3F000"
+	// invalidAuthorizationCode is the SQLSTATE for a connection that pg_hba.conf refuses, such as one without TLS.
+	invalidAuthorizationCode = "28000"
 	// creationLockKey, "storesum" in ASCII, is the advisory lock under which a feed looks for its tables and creates them.
 	creationLockKey = 0x73746f726573756d
-	// beginStatement starts each transaction. The timeout frees the cursor's row if this process is paused or cut off.
-	// The statements look up a few keys, whatever the statistics say during a load.
-	beginStatement = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '1min';
+	// transactionLockKey, which follows it, is shared by the feeds' transactions, and tells them from any other.
+	transactionLockKey = "8319396948779169134"
+	// beginStatement starts each transaction. The first timeout frees the cursor's row if this process is paused or cut
+	// off, and the second makes it report a lock that it waits for. The statements look up a few keys, whatever the
+	// statistics say during a load.
+	beginStatement = `BEGIN ISOLATION LEVEL READ COMMITTED;
+		SET LOCAL idle_in_transaction_session_timeout = '1min'; SET LOCAL lock_timeout = '5s';
 		SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off;
-		SET LOCAL jit = off`
+		SET LOCAL jit = off; SELECT pg_advisory_xact_lock_shared(` + transactionLockKey + ")"
 )
 
-var errCursorMoved = errors.New("another feed has moved the cursor, or the database has lost transactions")
+var (
+	errCursorMoved      = errors.New("another feed has moved the cursor, or the database has lost transactions")
+	errIncompleteTables = errors.New(
+		"the tables are incomplete; unless a restore of the database is in progress, drop and recreate the schema")
+)
 
 // postgresDestination commits each page with its cursor, on the condition that the saved cursor is the one that the
 // page follows. So any number of feeds can run on one database.
 type postgresDestination struct {
-	config     *pgx.ConnConfig
-	connection *pgx.Conn
-	cursor     string
+	config                           *pgx.ConnConfig
+	transactionTimeout, stallTimeout time.Duration
+	connection                       *pgx.Conn
+	cursor                           string
+	// hasLoadedCursor shows that the settings are right, so that a missing object or privilege can come back.
+	hasLoadedCursor bool
 }
 
 // NewPostgresDestination returns the tables in the first schema of the search path of the database at url.
-func NewPostgresDestination(url string) (Destination, error) {
+func NewPostgresDestination(url string, transactionTimeout time.Duration) (Destination, error) {
 	config, err := pgx.ParseConfig(url)
+	if failure, hasURL := errors.AsType[*pgconn.ParseConfigError](err); hasURL {
+		failure.ConnString = "--postgres" // pgx cannot find the password in every spelling.
+	}
 	if err != nil {
-		return nil, fmt.Errorf("--postgres: %w", err)
+		return nil, err
+	}
+	if config.ValidateConnect == nil {
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	}
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	config.RuntimeParams["client_encoding"] = "UTF8"
 	config.RuntimeParams["application_name"] = cmp.Or(config.RuntimeParams["application_name"], "storesum feed")
-	return &postgresDestination{config: config}, nil
+	return &postgresDestination{config: config, transactionTimeout: transactionTimeout, stallTimeout: defaultStallTimeout},
+		nil
 }
 
 func (d *postgresDestination) Close() error {
@@ -59,92 +83,79 @@ func (d *postgresDestination) Close() error {
 	return d.connection.Close(ctx)
 }
 
-// classifyError marks the errors of credentials, privileges, data, and missing or conflicting objects as permanent.
-func classifyError(err error) error {
+// classifyError marks the errors of data as permanent. So are those of credentials, privileges, and missing or
+// conflicting objects, until the settings have worked once: a restore or a failover causes them for a while.
+func (d *postgresDestination) classifyError(err error) error {
 	if err == nil {
 		return nil
 	}
 	err = fmt.Errorf("PostgreSQL: %w", err)
 	failure, isFromServer := errors.AsType[*pgconn.PgError](err)
-	if isFromServer && failure.Code == invalidSchemaCode {
+	// Under sslmode=prefer, an attempt without TLS follows a lost handshake, and its refusal says nothing of the first.
+	if !isFromServer || failure.Code == invalidAuthorizationCode && hasLostConnection(err) {
+		return err
+	}
+	if failure.Code == invalidSchemaCode {
 		err = fmt.Errorf("%w; create the schema of search_path, and grant this user USAGE and CREATE on it", err)
 	}
 	isInClass := func(class string) bool { return strings.HasPrefix(failure.Code, class) }
-	if isFromServer && slices.ContainsFunc([]string{"22", "23", "28", "3D", "3F", "42"}, isInClass) {
+	if isInClass("22") || !d.hasLoadedCursor && slices.ContainsFunc([]string{"23", "28", "3D", "3F", "42"}, isInClass) {
 		return permanentError{err}
 	}
 	return err
 }
 
-func (d *postgresDestination) runTransaction(ctx context.Context, run func(pgx.Tx) error) error {
-	return classifyError(pgx.BeginTxFunc(ctx, d.connection, pgx.TxOptions{BeginQuery: beginStatement}, run))
+func hasLostConnection(err error) bool {
+	_, isNetworkError := errors.AsType[net.Error](err)
+	return isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
+func (d *postgresDestination) runTransaction(ctx context.Context, run func(pgx.Tx) error) error {
+	return d.classifyError(pgx.BeginTxFunc(ctx, d.connection, pgx.TxOptions{BeginQuery: beginStatement}, run))
+}
+
+// LoadCursor always connects anew: after a failover, the last connection can lead to a server that is read-only.
 func (d *postgresDestination) LoadCursor(ctx context.Context) (cursor string, err error) {
-	if d.connection == nil || d.connection.IsClosed() {
-		d.connection, err = pgx.ConnectConfig(ctx, d.config)
-		if err != nil {
-			return "", classifyError(err)
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	_ = d.Close() // The connection may have failed.
+	ctx, cancel := context.WithTimeout(ctx, d.transactionTimeout)
 	defer cancel()
-	err = d.runTransaction(ctx, func(transaction pgx.Tx) error {
-		if err := createTables(ctx, transaction); err != nil {
-			return err
-		}
-		var format int
-		err := transaction.QueryRow(ctx, "SELECT format, cursor FROM storesum_feed").Scan(&format, &d.cursor)
-		if err == nil && format != postgresFormat {
-			return permanentError{fmt.Errorf("the tables have format %d, expected %d; use an empty schema",
-				format, postgresFormat)}
-		}
-		return err
-	})
+	d.connection, err = pgx.ConnectConfig(ctx, d.config)
+	if err == nil {
+		err = endStalledSessions(ctx, d.connection, d.stallTimeout)
+	}
+	if err != nil {
+		return "", d.classifyError(err)
+	}
+	err = d.runTransaction(ctx, func(transaction pgx.Tx) error { return d.prepareTables(ctx, transaction) })
+	d.hasLoadedCursor = d.hasLoadedCursor || err == nil
 	return d.cursor, err
 }
 
-// createTables does nothing if they exist. It fails, and replaces nothing, if another object has one of their names.
-func createTables(ctx context.Context, transaction pgx.Tx) error {
-	var exists bool
-	_, err := transaction.Exec(ctx, "SELECT pg_advisory_xact_lock($1)", int64(creationLockKey))
-	if err == nil {
-		err = transaction.QueryRow(ctx, `SELECT EXISTS (
-			SELECT FROM pg_tables WHERE schemaname = current_schema() AND tablename = 'storesum_feed')`).Scan(&exists)
-	}
-	if err != nil || exists {
+// prepareTables creates or upgrades the tables if needed, and reads their cursor.
+func (d *postgresDestination) prepareTables(ctx context.Context, transaction pgx.Tx) error {
+	if err := createTables(ctx, transaction); err != nil {
 		return err
 	}
-	var script strings.Builder
-	for _, t := range slices.Concat(postgresDetailTables[:], dimensionTables, []*table{daysTable, unavailableTable}) {
-		var definitions []string
-		for _, c := range t.columns {
-			definitions = append(definitions, c.name+" "+string(c.valueType))
-		}
-		fmt.Fprintf(&script, "CREATE TABLE %s (%s);\n", t.name, strings.Join(definitions, ", "))
+	var format int
+	err := transaction.QueryRow(ctx, "SELECT format, cursor FROM storesum_feed").Scan(&format, &d.cursor)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return fmt.Errorf("%w: storesum_feed has no row", errIncompleteTables)
+	case err != nil:
+		return err
+	case format != postgresFormat && format != firstPostgresFormat:
+		return permanentError{fmt.Errorf("the tables have format %d, expected %d or %d; use an empty schema",
+			format, firstPostgresFormat, postgresFormat)}
 	}
-	for _, t := range []*table{daysTable, storesTable, categoriesTable, calendarTable, unavailableTable} {
-		fmt.Fprintf(&script, "ALTER TABLE %s ADD PRIMARY KEY (%s);\n", t.name, t.columns[0].name)
+	if err := verifyKeys(ctx, transaction, format); err != nil || format == postgresFormat {
+		return err
 	}
-	for index, t := range postgresDetailTables {
-		fmt.Fprintf(&script, "ALTER TABLE %s ADD PRIMARY KEY (day_id, part);\n", t.name)
-		if t != detailTables[index] {
-			script.WriteString(formatArrayView(detailTables[index], t))
-		}
-	}
-	fmt.Fprintf(&script, `CREATE UNIQUE INDEX ON storesum_days (store, day);
-		CREATE INDEX ON storesum_days (day);
-		CREATE TABLE storesum_parts (day_id bigint PRIMARY KEY, hashes bytea NOT NULL);
-		ALTER TABLE storesum_parts ALTER hashes SET STORAGE EXTERNAL;
-		CREATE TABLE storesum_feed (format integer, cursor text, next_day_id bigint, caught_up_at timestamptz);
-		ALTER TABLE storesum_feed ALTER cursor SET STORAGE EXTERNAL;
-		INSERT INTO storesum_feed VALUES (%d, '', 1, NULL);
-		CREATE VIEW feed_status AS SELECT caught_up_at FROM storesum_feed;`, postgresFormat)
-	_, err = transaction.Exec(ctx, script.String()+strings.ReplaceAll(viewsSQL, "CREATE OR REPLACE", "CREATE"))
-	return err
+	return upgradeTables(ctx, transaction)
 }
 
 func (d *postgresDestination) ApplyPage(ctx context.Context, page *model.Changes) error {
+	ctx, cancel := context.WithTimeout(ctx, d.transactionTimeout)
+	defer cancel()
 	err := d.runTransaction(ctx, func(transaction pgx.Tx) error {
 		// This locks the row, so the transactions of all feeds run one after another.
 		var firstID int64
@@ -155,6 +166,9 @@ func (d *postgresDestination) ApplyPage(ctx context.Context, page *model.Changes
 			d.cursor, page.Cursor, len(page.StoreDays), page.HasMore).Scan(&firstID)
 		if errors.Is(err, pgx.ErrNoRows) {
 			return errCursorMoved
+		}
+		if err == nil { // The row's lock keeps a restore from dropping these tables and loading others meanwhile.
+			err = verifyKeys(ctx, transaction, postgresFormat)
 		}
 		if err == nil && page.Cursor != d.cursor {
 			err = replaceDimensions(ctx, transaction, page)
@@ -174,7 +188,8 @@ func replaceDimensions(ctx context.Context, transaction pgx.Tx, page *model.Chan
 		tables = append(tables, dimensionTables...)
 	}
 	for _, t := range tables {
-		if _, err := transaction.Exec(ctx, "DELETE FROM "+t.name); err != nil { // TRUNCATE would wait for readers.
+		// TRUNCATE would wait for readers.
+		if _, err := transaction.Exec(ctx, "DELETE FROM "+getPostgresName(t)); err != nil {
 			return err
 		}
 		if err := copyRows(ctx, transaction, t, func(w *copyWriter) { w.writeDimension(t, page) }); err != nil {

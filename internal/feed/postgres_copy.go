@@ -84,6 +84,6 @@ func copyRows(ctx context.Context, transaction pgx.Tx, t *table, write func(*cop
 		_, _ = encoder.output.Write(append(encoder.row, copyTrailer...))
 		return writer.CloseWithError(cmp.Or(rows.err, encoder.output.Flush()))
 	})
-	_, err := transaction.Conn().PgConn().CopyFrom(ctx, reader, "COPY "+t.name+" FROM STDIN (FORMAT binary)")
+	_, err := transaction.Conn().PgConn().CopyFrom(ctx, reader, "COPY "+getPostgresName(t)+" FROM STDIN (FORMAT binary)")
 	return cmp.Or(err, reader.Close(), producer.Wait())
 }

@@ -3,9 +3,11 @@ package feed
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client/model"
@@ -141,8 +143,17 @@ func (e *pageEdit) hashPart(p rowGroup) uint64 {
 func (e *pageEdit) execute(ctx context.Context, transaction pgx.Tx) error {
 	var batch pgx.Batch
 	for index, t := range postgresDetailTables {
+		edit := &e.tables[index]
 		batch.Queue("DELETE FROM "+t.name+` f USING unnest($1::bigint[], $2::integer[]) k (day_id, part)
-			WHERE f.day_id = k.day_id AND f.part = k.part`, e.tables[index].removedIDs, e.tables[index].removedNumbers)
+			WHERE f.day_id = k.day_id AND f.part = k.part`, edit.removedIDs, edit.removedNumbers,
+		).Exec(func(tag pgconn.CommandTag) error {
+			// A restore of rows alone keeps the indexes, and would add the missing ones after this page.
+			if tag.RowsAffected() != int64(len(edit.removedIDs)) {
+				return fmt.Errorf("%w: %s has %d of the %d rows that this page replaces",
+					errIncompleteTables, t.name, tag.RowsAffected(), len(edit.removedIDs))
+			}
+			return nil
+		})
 	}
 	batch.Queue("DELETE FROM storesum_days WHERE day_id = ANY ($1)", e.removedIDs)
 	batch.Queue("DELETE FROM storesum_parts WHERE day_id = ANY ($1)", e.removedIDs)

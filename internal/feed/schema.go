@@ -7,7 +7,7 @@ import (
 )
 
 // These version the stored tables of each destination.
-const parquetFormat, postgresFormat = 1, 2
+const parquetFormat, postgresFormat = 1, 3
 
 // viewsSQL defines the analysts' tables on the stored ones, in the dialect that PostgreSQL and DuckDB share.
 //

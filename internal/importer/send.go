@@ -272,8 +272,7 @@ func callWithRetries(ctx context.Context, call func(context.Context) error) erro
 		err := call(requestContext)
 		cancel()
 		refusal, isRefusal := errors.AsType[*client.Error](err)
-		if err == nil || attemptCount == maxAttemptCount || isRefusal &&
-			refusal.Status < http.StatusInternalServerError {
+		if err == nil || attemptCount == maxAttemptCount || isRefusal && !refusal.IsTemporary() {
 			return err
 		}
 		select {
