@@ -42,6 +42,7 @@ type fixture struct {
 
 type publishedStore struct {
 	version uint64
+	writer  uint64 // It also raises the epoch.
 	cells   map[cell.Key]cell.Values
 	gaps    []*wire.Gap
 }
@@ -150,7 +151,8 @@ func (f *fixture) publishCells(code int, changes map[cell.Key]cell.Values) {
 	maps.DeleteFunc(store.cells, func(_ cell.Key, values cell.Values) bool { return values.IsEmpty() })
 	store.version++
 	summary := &wire.Summary{
-		Epoch: 1, Version: store.version, Digest: cell.SumHashes(sortCells(store.cells)), Gaps: slices.Clone(store.gaps),
+		Epoch: 1 + store.writer, Writer: store.writer, Version: store.version,
+		Digest: cell.SumHashes(sortCells(store.cells)), Gaps: slices.Clone(store.gaps),
 		ReleasedThrough: f.getTime().Unix(), RecordingSince: firstDay.Time().Unix(),
 	}
 	f.requireNoError(errors.Join(f.db.Stage(&wire.Delta{

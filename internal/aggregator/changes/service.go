@@ -184,27 +184,33 @@ func (b *pageBuilder) startPage(scope Scope, statuses []*coverage.Status, now ti
 }
 
 // visitShards calls readShard with b.request set to each run of stores of one shard, in a circle from nextStore, until
-// the page is full.
+// the page is full. A pass starts at the first store. Once it has reached the last, only a page full of changes has
+// more: a chain can be too large for any page to check every store in its time.
 func (b *pageBuilder) visitShards(readShard func() (*shardResponse, error)) error {
 	start := max(0, slices.IndexFunc(b.stores, func(store storeCursor) bool { return store.ID == b.nextStore }))
 	b.nextStore = ""
+	hasEndedPass := false
 	for remainingCount := len(b.stores); remainingCount > 0; {
 		end := start + 1
 		for end < min(len(b.stores), start+remainingCount) && b.shards[end] == b.shards[start] {
 			end++
 		}
 		b.request.Shard, b.request.Stores = b.shards[start], b.stores[start:end]
+		startTime := time.Now()
 		response, err := readShard()
 		if err != nil {
 			return err
 		}
 		copy(b.stores[start:end], response.Stores)
 		isCut := response.FinishedCount < end-start
+		hasEndedPass = hasEndedPass || start+response.FinishedCount == len(b.stores)
 		start, remainingCount = (start+response.FinishedCount)%len(b.stores), remainingCount-response.FinishedCount
 		b.request.TargetBytes -= len(response.StoreDays)
-		b.request.MaxDuration -= response.Duration
+		b.request.MaxDuration -= max(response.Duration, time.Since(startTime)) // A shard can wait for its quorum.
 		if isCut || remainingCount > 0 && (b.request.TargetBytes <= 0 || b.request.MaxDuration <= 0) {
-			b.header.HasMore, b.nextStore = true, b.stores[start].ID
+			if !hasEndedPass || b.request.TargetBytes <= 0 {
+				b.header.HasMore, b.nextStore = true, b.stores[start].ID
+			}
 			break
 		}
 	}

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -31,6 +33,50 @@ func TestExpiryReplacesTheHoursOfEachDayOnce(t *testing.T) {
 		`"" 100 true false`)
 	requireEqual(t, "the first retained hour", c.days[formatKey("S1", 2)].Hours[0].Hour, "2025-01-03T09")
 	c.requireChanges()
+}
+
+func TestHoursReturnWithARestoreUnderALongerRetention(t *testing.T) {
+	expired := newFixture(t, 103)
+	expired.requireNoError(expired.db.Checkpoint())
+	c := expired.newConsumer()
+	c.requireConvergence()
+	requireEqual(t, "signals", c.days[formatKey("S1", 0)].Signals, []string{model.SignalHoursExpired})
+
+	c.fixture = newFixture(t, 103)
+	c.catalog.ChainID = expired.catalog.ChainID
+	requireEqual(t, "the changes at a replica that has not expired them yet", c.readAllPages(), nil)
+	c.catalog.HourlyRetentionDays = 400
+	c.requireChanges(formatKey("S0", 0), formatKey("S0", 1), formatKey("S1", 0), formatKey("S1", 1))
+}
+
+// Both tiers return to a snapshot while the consumer is stopped, and the gateway then reuses the lost versions.
+func TestDaysOfALostHistoryAreReplaced(t *testing.T) {
+	lost, restored := newFixture(t, 10), newFixture(t, 10)
+	lost.publishCells(1, map[cell.Key]cell.Values{{Day: firstDay + 6, Slot: 9}: buildSale(80)})
+	c := lost.newConsumer()
+	c.requireConvergence()
+
+	restored.catalog.ChainID, restored.stores[1].writer, c.fixture = lost.catalog.ChainID, 1, restored
+	restored.publishCells(1, nil)
+	restored.publishCells(1, map[cell.Key]cell.Values{{Day: firstDay + 7, Slot: 9}: buildSale(90)})
+	c.requireConvergence()
+}
+
+func TestPassEndsAlthoughNoPageHasTimeForEveryStore(t *testing.T) {
+	b := &pageBuilder{cursor: &cursor{stores: []storeCursor{{ID: "A"}, {ID: "B"}, {ID: "C"}, {ID: "D"}, {ID: "E"}}}}
+	b.shards = make([]chain.ShardCode, len(b.stores))
+	for range 2 {
+		visited := ""
+		for b.header.HasMore = true; b.header.HasMore && len(visited) < 20; {
+			b.header.HasMore, b.request = false, shardRequest{TargetBytes: defaultPageBytes, MaxDuration: time.Hour}
+			err := b.visitShards(func() (*shardResponse, error) {
+				visited += b.request.Stores[0].ID
+				return &shardResponse{FinishedCount: 1, Duration: time.Hour}, nil
+			})
+			requireEqual(t, "the error", err, nil)
+		}
+		requireEqual(t, "the stores of a pass", visited, "ABCDE")
+	}
 }
 
 func TestMultiDayCellIsBookedOnItsLastDay(t *testing.T) {

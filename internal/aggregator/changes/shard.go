@@ -157,7 +157,7 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 		return true, nil
 	}
 	inputs := stateInputs{r.snapshot.GetSummary(int(entry.IndexInShard)), r.conflicts, r.Time, r.FirstDay}
-	expiredEnd := max(r.expiredEnd, store.Segments[0].State.ExpiredEnd)
+	expiredEnd := max(r.expiredEnd, min(store.Segments[0].State.ExpiredEnd, r.getExpiryLimit()))
 	if cached := r.states[code].Load(); cached != nil && cached.inputs == inputs && len(store.Segments) == 1 {
 		state := cached.state
 		state.ExpiredEnd = expiredEnd
@@ -182,6 +182,15 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 	}
 	store.advanceTo(&h.storeState, endOfDays)
 	return true, nil
+}
+
+// getExpiryLimit returns the end of the days that the current retention lets any replica expire.
+func (r *shardReader) getExpiryLimit() cell.Day {
+	retentionDays := cell.Day(r.layout.Catalog.HourlyRetentionDays)
+	if retentionDays <= 0 {
+		return 0
+	}
+	return max(0, cell.GetDay(time.Unix(r.Time.GetLatest(), 0).UTC())-retentionDays)
 }
 
 // readHistory gives a store a row for each day from FirstDay to today within its dates, and for any other day with

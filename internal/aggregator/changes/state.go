@@ -29,7 +29,8 @@ type storeState struct {
 	// CellHashes are the digests of the days before WindowStart, and of those from then up to the open days.
 	CellHashes  [2]uint32
 	WindowStart cell.Day
-	// The days before ExpiredEnd have no hours. It never falls, although replicas expire a day at different times.
+	// The days before ExpiredEnd have no hours. Replicas expire a day at different times, so it falls only to what the
+	// retention allows: a restore brings back the hours that a lower one has expired.
 	ExpiredEnd cell.Day
 	// Runs are the last of history.runs.
 	Runs []run
@@ -118,7 +119,8 @@ func (h *history) findChanges(old *storeState, first, end cell.Day) (changed []c
 	isDescendant := h.descendsFrom(old)
 	for _, day := range h.days {
 		if isDescendant && day.Version > old.Version {
-			hasNewVersion[day.Day], isExplained[old.findHashRange(day.Day)] = true, true
+			// If both tiers return to a snapshot, the next gateway process reuses the lost versions and cannot tell.
+			hasNewVersion[day.Day], isExplained[old.findHashRange(day.Day)] = true, h.Epoch == old.Epoch
 		}
 	}
 	for index, hash := range h.hashCells(old) {
@@ -129,7 +131,7 @@ func (h *history) findChanges(old *storeState, first, end cell.Day) (changed []c
 	for day := max(first, min(h.First, old.First)); day < min(end, max(h.End, old.End)); day++ {
 		hadRow, hasRow := old.First <= day && day < old.End, h.First <= day && day < h.End
 		if hadRow != hasRow || hasRow && (!hasSameContext || hasNewVersion[day] || isInDoubt[old.findHashRange(day)] ||
-			old.ExpiredEnd <= day && day < h.ExpiredEnd ||
+			(day < old.ExpiredEnd) != (day < h.ExpiredEnd) ||
 			day >= old.Runs[0].First && findFlags(old.Runs, day) != findFlags(h.runs, day)) {
 			changed = append(changed, day)
 		}
