@@ -119,6 +119,13 @@ func (r *replica) isPreferred(ctx context.Context, now time.Time) bool {
 	return !r.isDown && !r.HasPenalty()
 }
 
+// checkReadiness reports whether the node has a quorum and has caught up.
+func (r *replica) checkReadiness(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return r.Call(ctx, http.MethodGet, "/readyz", nil, nil) == nil
+}
+
 // checkResponseSince reports whether the node has responded after instant, and probes it if not.
 func (r *replica) checkResponseSince(ctx context.Context, instant, now time.Time) bool {
 	r.mutex.Lock()

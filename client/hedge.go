@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,8 @@ const (
 	// unconditionalHedgeFactor times what a probe may take if that is less.
 	unconditionalHedgeDelay  = 250 * time.Millisecond
 	unconditionalHedgeFactor = 8
-	// maxRefusalCount ends failover: a shard without a quorum is refused by every node.
+	// maxRefusalCount ends failover at a node that is ready: a shard without a quorum is refused by every node. An
+	// unready one may be among the many nodes of a site that is cut off.
 	maxRefusalCount = 3
 	// retryBurst is the number of hedges, and retries after overload, that can be sent at once.
 	retryBurst = 32
@@ -90,14 +90,15 @@ func (c *call[T]) tryReplica(ctx context.Context, replica *replica) outcome[T] {
 	result := outcome[T]{reply: reply, err: err}
 	refusal, isRefusal := errors.AsType[*Error](err)
 	switch {
-	case err == nil, isRefusal && refusal.Status < http.StatusInternalServerError:
+	case err == nil, isRefusal && !refusal.IsTemporary():
 		result.isFinal = true
 	case isRefusal && refusal.Code == CodeOverloaded:
 		c.hasRefusal.Store(true)
 		result.isFinal = !c.analyst.retryLimiter.TakeToken()
 	case isRefusal:
 		c.hasRefusal.Store(true)
-		result.isFinal = c.refusalCount.Add(1) >= maxRefusalCount
+		count := int(c.refusalCount.Add(1))
+		result.isFinal = count == len(c.analyst.replicas) || count >= maxRefusalCount && replica.checkReadiness(ctx)
 	case ctx.Err() == nil:
 		replica.markDown()
 	}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -28,6 +29,7 @@ type nodeBehavior struct {
 	bodyTime   time.Duration // From the first half of an answer to the second, which a new stallUntil also delays.
 	refusal    *client.Error
 	isSlow     bool
+	isUnready  bool
 }
 
 // fakeNode is an aggregator and its own net.Listener.
@@ -67,6 +69,9 @@ func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	if behavior.isSlow {
 		writer.Header().Set(model.SlowHeader, "?1")
 	}
+	if behavior.isUnready && request.URL.Path == "/readyz" {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}
 	if !isQuery {
 		return
 	}
@@ -91,21 +96,25 @@ func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 type fakeCluster struct {
 	*client.Analyst
 	t     *testing.T
-	nodes [3]*fakeNode
+	nodes []*fakeNode
 }
 
 func runWithCluster(t *testing.T, behavior nodeBehavior, test func(t *testing.T, cluster *fakeCluster)) {
+	runWithNodes(t, 3, behavior, test)
+}
+
+func runWithNodes(t *testing.T, nodeCount int, behavior nodeBehavior, test func(t *testing.T, cluster *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := &fakeCluster{t: t}
+		cluster := &fakeCluster{t: t, nodes: make([]*fakeNode, nodeCount)}
+		var addresses []string
 		for index := range cluster.nodes {
 			node := &fakeNode{connections: make(chan net.Conn, 4096)}
 			node.behavior.Store(&behavior)
 			server := &http.Server{Handler: node}
 			go func() { _ = server.Serve(node) }()
 			defer server.Close()
-			cluster.nodes[index] = node
+			cluster.nodes[index], addresses = node, append(addresses, fmt.Sprint("http://", index))
 		}
-		addresses := []string{"http://0", "http://1", "http://2"}
 		cluster.Analyst = client.NewAnalyst(addresses, "token", client.WithDialer(cluster.dial))
 		test(t, cluster)
 		cluster.Close()
