@@ -149,7 +149,7 @@ func (o *Outbox) StageRecovery(coverage Coverage) {
 	o.state.Coverage, o.state.IsCopied, o.isStateChanged = coverage, false, true
 }
 
-// getCheckedCoverage returns Status.Coverage, after it has staged the correction of Coverage.Unchecked if possible.
+// getCheckedCoverage returns state.Coverage, after it has staged the correction of Coverage.Unchecked if possible.
 func (o *Outbox) getCheckedCoverage() Coverage {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -157,5 +157,5 @@ func (o *Outbox) getCheckedCoverage() Coverage {
 		o.state.Coverage = o.state.Coverage.correctUnchecked(o.clock.openedWall, openError, o.GetLatestTime())
 		o.isStateChanged = true
 	}
-	return o.state.Coverage.TrimBefore(o.state.DeletedBefore)
+	return o.state.Coverage
 }

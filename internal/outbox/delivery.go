@@ -12,8 +12,17 @@ import (
 	"github.com/storesum/storesum/internal/lane"
 )
 
+// connection is what a Sender knows of one gateway, from a handshake until the next error.
+type connection struct {
+	gateway Gateway
+	// previous is the last reply.
+	previous lane.Reply
+	// deletedBefore is state.DeletedBefore at the first batch or the last restart. The gateway has what was deleted since.
+	deletedBefore *time.Time
+}
+
 func (s *Sender) serveGateway(ctx context.Context, index int) {
-	var cursor *lane.Reply // Nil until the handshake.
+	var current *connection // Nil until the handshake.
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
 		s.mutex.Lock()
 		woken := s.woken
@@ -25,24 +34,24 @@ func (s *Sender) serveGateway(ctx context.Context, index int) {
 		var report Report
 		var isDrained bool
 		var err error
-		if cursor == nil {
+		if current == nil {
 			report, err = s.sendHandshake(ctx, s.config.Gateways[index])
 		} else {
-			report, isDrained, err = s.sendBatch(ctx, s.config.Gateways[index], *cursor)
+			report, isDrained, err = s.sendBatch(ctx, current)
 		}
-		if cursor != nil || err != nil {
+		if current != nil || err != nil {
 			s.mutex.Lock()
 			s.lastErrors[index] = err
 			s.mutex.Unlock()
 		}
 		delay := heartbeatInterval
-		if err != nil {
-			cursor, status.Appended, delay, retryDelay = nil, nil, retryDelay, min(2*retryDelay, maxRetryDelay)
-		} else {
-			if cursor != nil {
-				retryDelay = minRetryDelay
-			}
-			cursor = &report.Reply
+		switch {
+		case err != nil:
+			current, status.Appended, delay, retryDelay = nil, nil, retryDelay, min(2*retryDelay, maxRetryDelay)
+		case current == nil:
+			current = &connection{gateway: s.config.Gateways[index], previous: report.Reply}
+		default:
+			current.previous, retryDelay = report.Reply, minRetryDelay
 		}
 		if err != nil || isDrained {
 			select {
@@ -78,7 +87,10 @@ func (s *Sender) buildHeader(previous lane.Reply) (header lane.Header, entries [
 		}
 	}
 	header.First, entries, err = s.outbox.Read(header.First)
-	header.Outbox = strconv.FormatUint(s.outbox.incarnation, 16)
+	if err == nil {
+		incarnation, err = s.outbox.UseIncarnation()
+	}
+	header.Outbox = strconv.FormatUint(incarnation, 16)
 	header.IsRestart = !isKnown || header.First != cursor.NextSequence
 	if !header.IsRestart && cursor.Outbox != header.Outbox {
 		header.PreviousOutbox = cursor.Outbox
@@ -104,12 +116,11 @@ func (s *Sender) discardCoverage(lastClaimTime time.Time) error {
 		}
 		return coverage
 	})
-	return s.outbox.Commit()
+	return s.outbox.CommitIfPossible()
 }
 
-func (s *Sender) sendBatch(
-	ctx context.Context, gateway Gateway, previous lane.Reply,
-) (report Report, isDrained bool, err error) {
+func (s *Sender) sendBatch(ctx context.Context, c *connection) (report Report, isDrained bool, err error) {
+	previous := c.previous
 	// A former standby would count the categories of later revisions as unknown. Its first sync updates it.
 	if latest := s.outbox.RaiseChainRevision(previous.ChainRevision); latest > previous.ChainRevision {
 		return report, false, fmt.Errorf("the gateway has chain revision %d, and gets no transaction until it has %d",
@@ -130,6 +141,9 @@ func (s *Sender) sendBatch(
 	}
 	end := header.First + uint64(len(entries))
 	header.CopyCount, header.Pending, isDrained = copyCount, pending, end >= stagedEnd
+	if c.deletedBefore == nil || header.IsRestart {
+		c.deletedBefore = new(s.outbox.getDeletedBefore())
+	}
 	if isDrained && mayClaim && !through.IsZero() {
 		if end == signOffSequence && signOffTime.After(through) {
 			header.IsSignOff, through = true, signOffTime
@@ -138,12 +152,12 @@ func (s *Sender) sendBatch(
 		if s.config.ListOutages != nil {
 			outages = s.config.ListOutages()
 		}
-		s.outbox.getCheckedCoverage().setClaim(&header, through, outages, previous.TillsRetry)
+		s.outbox.getCheckedCoverage().TrimBefore(*c.deletedBefore).setClaim(&header, through, outages, previous.TillsRetry)
 	}
 	if previous.Version < lane.Version {
 		header = header.ConvertToVersion1()
 	}
-	report, err = s.postEntries(ctx, gateway, header, entries)
+	report, err = s.postEntries(ctx, c.gateway, header, entries)
 	if err != nil {
 		return report, false, err
 	}

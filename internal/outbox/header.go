@@ -6,10 +6,12 @@ import (
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/txlog"
@@ -41,29 +43,41 @@ func deriveSecret(key []byte, laneID string) string {
 	return hex.EncodeToString(hash.Sum(nil)[:16])
 }
 
-// checkHeader refuses a directory that has another program's log, which txlog.Open would modify, a later format
+// deletion has state.Start and state.DeletedBefore, which the header gets before a state record does.
+type deletion struct {
+	start  txlog.Position
+	before time.Time
+}
+
+func encodeHeader(lineCipher cipher.AEAD, deleted deletion) []byte {
+	payload := binary.LittleEndian.AppendUint64(lineCipher.Seal(nil, nil, nil, nil), uint64(deleted.start))
+	return headerFormat.Encode(binary.LittleEndian.AppendUint64(payload, uint64(deleted.before.Unix())))
+}
+
+// readHeader refuses a directory that has another program's log, which txlog.Open would modify, a later format
 // version or another key. It writes the header of a new outbox, and upgrades that of version 1.
-func checkHeader(directory vfs.Directory, lineCipher cipher.AEAD) error {
-	keyCheck, err := vfs.ReadChecksummed(directory, headerName, firstHeaderFormat)
+func readHeader(directory vfs.Directory, lineCipher cipher.AEAD) (deleted deletion, err error) {
+	payload, err := vfs.ReadChecksummed(directory, headerName, firstHeaderFormat)
 	needsUpgrade := err == nil
 	if errors.Is(err, encoding.ErrOtherFormat) {
-		keyCheck, err = vfs.ReadChecksummed(directory, headerName, headerFormat)
+		payload, err = vfs.ReadChecksummed(directory, headerName, headerFormat)
 	}
 	switch {
 	case errors.Is(err, encoding.ErrDamaged):
-		return nil // buildIndex checks the key too.
+		return deleted, nil // buildIndex checks the key too.
 	case errors.Is(err, fs.ErrNotExist):
-		return createHeader(directory, lineCipher)
+		return deleted, createHeader(directory, lineCipher)
 	case err != nil:
-		return err
+		return deleted, err
 	}
-	if _, err := lineCipher.Open(nil, nil, keyCheck, nil); err != nil {
-		return errors.New("the outbox was written with another key")
+	decoder := encoding.NewDecoder(payload)
+	if _, err := lineCipher.Open(nil, nil, decoder.ReadFixed(lineCipher.Overhead()), nil); err != nil {
+		return deleted, errors.New("the outbox was written with another key")
 	}
 	if needsUpgrade {
-		return overwriteHeader(directory, keyCheck)
+		return deleted, overwriteHeader(directory, lineCipher, deleted)
 	}
-	return nil
+	return deletion{txlog.Position(decoder.ReadUint64()), time.Unix(int64(decoder.ReadUint64()), 0)}, nil
 }
 
 func createHeader(directory vfs.Directory, lineCipher cipher.AEAD) error {
@@ -76,18 +90,19 @@ func createHeader(directory vfs.Directory, lineCipher cipher.AEAD) error {
 			return fmt.Errorf("the directory has %s but no file %s; an outbox needs its own directory", name, headerName)
 		}
 	}
-	if err := vfs.WriteChecksummed(directory, headerName, headerFormat, lineCipher.Seal(nil, nil, nil, nil)); err != nil {
+	if err := vfs.Replace(directory, headerName, encodeHeader(lineCipher, deletion{})); err != nil {
 		return err
 	}
 	return directory.Sync()
 }
 
 // overwriteHeader writes within the file's first sector, so it is atomic and needs no free space.
-func overwriteHeader(directory vfs.Directory, payload []byte) error {
+func overwriteHeader(directory vfs.Directory, lineCipher cipher.AEAD, deleted deletion) error {
 	file, err := directory.Open(headerName)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(headerFormat.Encode(payload), 0)
-	return errors.Join(err, file.Sync(), file.Close())
+	content := encodeHeader(lineCipher, deleted)
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close())
 }

@@ -28,7 +28,7 @@ const (
 	MinKeyBytes = 32
 )
 
-// ErrFull reports that Config.MaxBytes is used up by lines that no gateway has saved.
+// ErrFull reports that Config.MaxBytes, or the disk, is used up by lines that no gateway has saved.
 var ErrFull = errors.New("the outbox is full of transactions that no gateway has saved")
 
 // Config holds the parameters of Open. MaxBytes, Retention and GetTime have defaults.
@@ -46,16 +46,18 @@ type Config struct {
 	CorrectsCopy bool
 }
 
-// Outbox is safe for concurrent use. After a failed write, every later one fails too, until it is opened again.
+// Outbox is safe for concurrent use. After a write fails with another error than ErrFull, every later one fails too,
+// until it is opened again.
 //
 // An entry is readable as soon as it is staged, so that the receivers' fsyncs overlap the local one. A crash can then
 // leave a receiver ahead of the outbox, which HasCursor detects like any other rollback.
 type Outbox struct {
-	config      Config
-	cipher      cipher.AEAD
-	clock       *clock
-	incarnation uint64
-	isDamaged   bool
+	config       Config
+	cipher       cipher.AEAD
+	clock        *clock
+	incarnation  uint64
+	isDamaged    bool
+	paddingBytes int64
 
 	// logMutex guards the next three fields. It is acquired before mutex, and is the only one held during I/O.
 	logMutex sync.Mutex
@@ -65,8 +67,14 @@ type Outbox struct {
 
 	mutex sync.Mutex
 	// state includes the staged changes.
-	state             state
-	isStateChanged    bool
+	state          state
+	isStateChanged bool
+	// needsWholeState is set if the log's records do not add up to state. wholeStateBytes is the size of its record.
+	needsWholeState bool
+	wholeStateBytes int64
+	// isDiskFull is set while the last commit has failed for that reason. savedIncarnation is the log's last one, or 0.
+	isDiskFull        bool
+	savedIncarnation  uint64
 	stagedAnnotations [][]byte
 	// The log has the entries from firstSequence up to committedSequence. Both change only under both mutexes.
 	firstSequence, committedSequence uint64
@@ -101,32 +109,51 @@ func Open(config Config) (*Outbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkHeader(config.Directory, lineCipher); err != nil {
+	deleted, err := readHeader(config.Directory, lineCipher)
+	if err != nil {
 		return nil, err
 	}
 	o := &Outbox{
 		config: config, cipher: lineCipher, appended: make(chan struct{}), rolledAt: config.GetTime(),
-		clock: newClock(config.GetTime),
+		clock: newClock(config.GetTime), paddingBytes: min(txlog.DefaultPaddingBytes, config.MaxBytes/segmentCount+1),
 		state: state{Vector: Vector{}, Annotations: map[string][]byte{}}, isStateChanged: true,
 	}
+	o.commitEnded.L = &o.mutex
 	var lost []txlog.Range
-	o.log, lost, err = txlog.Open(config.Directory, txlog.Range{}, nil,
-		joinFragments(func(_ txlog.Position, record []byte) error { return o.state.applyRecord(record) }))
+	o.log, lost, err = txlog.Open(config.Directory, txlog.Range{}, nil, joinFragments(o.applyRecord))
 	if err != nil {
 		return nil, err
 	}
-	o.isDamaged = o.state.startIncarnation(lost, o.clock.openedWall)
-	o.incarnation = o.state.Incarnations[len(o.state.Incarnations)-1].Incarnation
-	o.commitEnded.L, o.usedBytes = &o.mutex, o.log.GetEnd()-o.state.Start
-	o.committedDoubts = o.state.Doubts
-	err = errors.Join(o.buildIndex(), o.detectCopy())
-	if err == nil {
-		err = o.Commit()
-	}
-	if err != nil {
+	o.log.PaddingBytes = o.paddingBytes
+	if err := o.recoverState(deleted, lost); err != nil {
 		return nil, errors.Join(err, o.log.Close())
 	}
 	return o, nil
+}
+
+func (o *Outbox) applyRecord(_ txlog.Position, record []byte) error {
+	if record[0] == kindState {
+		o.wholeStateBytes = int64(len(record))
+	}
+	return o.state.applyRecord(record)
+}
+
+// recoverState follows the reading of a log with the lost ranges.
+func (o *Outbox) recoverState(deleted deletion, lost []txlog.Range) error {
+	if deleted.start > o.state.Start && slices.Contains(o.log.ListSegmentStarts(), deleted.start) {
+		o.state.Start, o.state.DeletedBefore = deleted.start, deleted.before
+	}
+	o.isDamaged = o.state.startIncarnation(lost, o.clock.openedWall)
+	last := len(o.state.Incarnations) - 1
+	o.incarnation, o.needsWholeState = o.state.Incarnations[last].Incarnation, last == 0
+	if last > 0 {
+		o.savedIncarnation = o.state.Incarnations[last-1].Incarnation
+	}
+	o.usedBytes, o.committedDoubts = o.log.GetEnd()-o.state.Start, o.state.Doubts
+	if err := errors.Join(o.buildIndex(), o.detectCopy()); err != nil {
+		return err
+	}
+	return o.CommitIfPossible()
 }
 
 // detectCopy notices a directory that was restored or copied file by file. It can lack any later entry, and no gateway
@@ -173,7 +200,7 @@ func (o *Outbox) Close() error {
 	o.mutex.Lock()
 	o.isStateChanged = true // This saves DeliveredSequence.
 	o.mutex.Unlock()
-	err := o.Commit()
+	err := o.CommitIfPossible()
 	o.logMutex.Lock()
 	defer o.logMutex.Unlock()
 	_ = o.setFailure(fs.ErrClosed)
@@ -192,6 +219,33 @@ func (o *Outbox) IsCopied() bool {
 
 // GetIncarnation returns the random id that this Open chose.
 func (o *Outbox) GetIncarnation() uint64 { return o.incarnation }
+
+// UseIncarnation returns the id for a receiver's cursor, which later Opens keep. On a full disk that is the previous
+// Open's, which names the same entries, since none is staged before the new id is durable.
+func (o *Outbox) UseIncarnation() (uint64, error) {
+	if o.markUsed(o.incarnation) {
+		if err := o.CommitIfPossible(); err != nil {
+			return 0, err
+		}
+	}
+	o.mutex.Lock()
+	saved := cmp.Or(o.savedIncarnation, o.incarnation)
+	o.mutex.Unlock()
+	o.markUsed(saved)
+	return saved, nil
+}
+
+func (o *Outbox) markUsed(id uint64) (isChanged bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for index, listed := range slices.Backward(o.state.Incarnations) {
+		if listed.Incarnation == id {
+			o.state.Incarnations[index].IsUnused, o.isStateChanged = false, o.isStateChanged || listed.IsUnused
+			return listed.IsUnused
+		}
+	}
+	return false
+}
 
 // Status is a consistent view of an Outbox.
 type Status struct {

@@ -18,6 +18,8 @@ const (
 	kindAnnotation = 3
 	// kindConfirmedEntry is kindEntry with a lane.Confirmation.
 	kindConfirmedEntry = 4
+	// kindUpdate is kindState without the vector and the annotations, which the other records keep current.
+	kindUpdate = 5
 )
 
 // The first byte of a fragment has these flags. A record is one or more fragments of one commit, since a line can

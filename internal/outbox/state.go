@@ -26,13 +26,13 @@ type Cursor struct {
 	Sequence    uint64 `json:"sequence"`
 }
 
-// state is the content of a state record, which starts each segment and each incarnation. Later records update it.
+// state is the content of a state record, which starts each segment. Later records update it.
 type state struct {
 	NextSequence uint64 `json:"next_sequence"`
-	// Incarnations has the first sequence number of each. The last is the current one.
-	Incarnations []Cursor `json:"incarnations"`
-	Vector       Vector   `json:"vector"`
-	Coverage     Coverage `json:"coverage"`
+	// The last of Incarnations is the current one.
+	Incarnations []incarnation `json:"incarnations"`
+	Vector       Vector        `json:"vector"`
+	Coverage     Coverage      `json:"coverage"`
 	// DeletedBefore follows the arrival and the date of each deleted line.
 	DeletedBefore time.Time `json:"deleted_before"`
 	// DeliveredSequence follows the last entry that some gateway has saved.
@@ -57,9 +57,21 @@ type state struct {
 	IsCopied     bool  `json:"is_copied,omitzero"`
 }
 
-func (s *state) encodeRecord() ([]byte, error) {
-	text, err := json.Marshal(s)
-	return append([]byte{kindState}, text...), err
+// incarnation has the first sequence number of one Open.
+type incarnation struct {
+	Cursor
+	// IsUnused is set until a receiver can have a cursor with it.
+	IsUnused bool `json:"is_unused,omitzero"`
+}
+
+// encodeRecord returns a record of kindState or kindUpdate.
+func (s *state) encodeRecord(kind byte) ([]byte, error) {
+	saved := *s
+	if kind == kindUpdate {
+		saved.Vector, saved.Annotations = nil, nil
+	}
+	text, err := json.Marshal(saved)
+	return append([]byte{kind}, text...), err
 }
 
 func (s *state) addEntry(entry Entry) {
@@ -85,9 +97,13 @@ func (c Cursor) relabelEntry(sequence uint64, entry Entry) Entry {
 
 func (s *state) applyRecord(record []byte) error {
 	switch record[0] {
-	case kindState:
+	case kindState, kindUpdate:
+		previous := *s
 		*s = state{}
 		err := json.Unmarshal(record[1:], s)
+		if record[0] == kindUpdate {
+			s.Vector, s.Annotations = previous.Vector, previous.Annotations
+		}
 		if err != nil || s.Vector == nil || s.Annotations == nil {
 			return errors.Join(fmt.Errorf("a state record of the outbox is %w", encoding.ErrDamaged), err)
 		}
@@ -118,7 +134,13 @@ func (s *state) startIncarnation(lost []txlog.Range, now time.Time) (isDamaged b
 		}
 	}
 	s.Lost = lost
-	s.Incarnations = append(s.Incarnations, Cursor{generateIncarnation(), s.NextSequence})
+	// Failed starts must not displace a receiver's cursor. The last incarnation stays for Outbox.UseIncarnation. It takes
+	// the dropped one's start, which is also the end of the one before.
+	if last := len(s.Incarnations) - 1; last > 0 && s.Incarnations[last-1].IsUnused {
+		s.Incarnations[last].Sequence = s.Incarnations[last-1].Sequence
+		s.Incarnations = slices.Delete(s.Incarnations, last-1, last)
+	}
+	s.Incarnations = append(s.Incarnations, incarnation{Cursor{generateIncarnation(), s.NextSequence}, true})
 	s.Incarnations = s.Incarnations[max(len(s.Incarnations)-maxIncarnationCount, 0):]
 	return isDamaged
 }

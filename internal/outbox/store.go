@@ -64,7 +64,7 @@ func (o *Outbox) observeReply(reply lane.Reply, sentAt time.Time) error {
 	if !isChanged {
 		return nil
 	}
-	return o.Commit()
+	return o.CommitIfPossible()
 }
 
 // getDoubts returns the durable lane.Header.Doubts.

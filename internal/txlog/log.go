@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"slices"
 	"sort"
 
@@ -14,19 +15,23 @@ import (
 	"github.com/storesum/storesum/internal/vfs"
 )
 
-// MaxRecordBytes bounds the payload of one record.
-const MaxRecordBytes = 1 << 18
+const (
+	// MaxRecordBytes bounds the payload of one record.
+	MaxRecordBytes = 1 << 18
+	// DefaultPaddingBytes is Log.PaddingBytes after Open.
+	DefaultPaddingBytes = 32 << 10
+)
 
 const (
 	segmentPrefix = "log1-" // The digit is the format version.
 	headerBytes   = 8
 	// continuedFlag is set in the length field of each record of a commit but the last.
 	continuedFlag = 1 << 31
-	// paddingBytes is the unit in which a segment grows, so that most small commits overwrite allocated space.
-	paddingBytes = 32 << 10
 	// retainedBufferBytes is the largest append buffer that outlives its commit.
-	retainedBufferBytes = 2 * paddingBytes
+	retainedBufferBytes = 2 * DefaultPaddingBytes
 )
+
+var errNeedsReopen = errors.New("the log could not undo a failed commit, and must be opened again")
 
 // Position is a byte offset in the concatenation of all segments. It is never reused for a committed record.
 type Position = int64
@@ -38,10 +43,16 @@ type segment struct {
 
 func formatSegmentName(start Position) string { return fmt.Sprintf("%s%016x", segmentPrefix, start) }
 
-// Log is not safe for concurrent use. After an error from Commit, close it and open it again.
+// Log is not safe for concurrent use. After an error from Commit or Roll, other than vfs.IsFull, close it and open it
+// again.
 type Log struct {
+	// PaddingBytes is the unit in which the last segment grows, so that most small commits overwrite allocated space.
+	PaddingBytes int64
+
 	directory vfs.Directory
 	segments  []segment
+	// unremoved has the names of deleted segments whose removal has failed.
+	unremoved []string
 	mark      *highWaterMark
 	lost      []Range // Ascending.
 	// unreadableEnd is the end of the last sector that gave a read error.
@@ -50,8 +61,10 @@ type Log struct {
 	allocated     Position // The end of the last segment's file.
 	// needsSegment is set when the next commit must start a new segment.
 	needsSegment bool
-	buffer       []byte // Records after committed. Commit sets their checksums.
-	readBuffer   []byte
+	// needsReopen is set if the file may keep records of a failed commit, which a shorter commit would not overwrite.
+	needsReopen bool
+	buffer      []byte // Records after committed. Commit sets their checksums.
+	readBuffer  []byte
 }
 
 // computeChecksum covers the record's length, payload and position, so that a record is valid only where it was
@@ -128,6 +141,9 @@ func (l *Log) Commit() error {
 	if len(l.buffer) == 0 {
 		return nil
 	}
+	if l.needsReopen {
+		return errNeedsReopen
+	}
 	if l.needsSegment {
 		if err := l.Roll(); err != nil {
 			return err
@@ -136,7 +152,7 @@ func (l *Log) Commit() error {
 	l.sealBuffer()
 	last, end := l.segments[len(l.segments)-1], l.GetEnd()
 	if end > l.allocated {
-		padding := paddingBytes - (end-last.start)%paddingBytes
+		padding := l.PaddingBytes - (end-last.start)%l.PaddingBytes
 		l.buffer, l.allocated = append(l.buffer, make([]byte, padding)...), end+padding
 	}
 	_, err := last.file.WriteAt(l.buffer, l.committed-last.start)
@@ -147,7 +163,10 @@ func (l *Log) Commit() error {
 		err = l.mark.writePosition(end)
 	}
 	if err != nil {
-		return errors.Join(err, last.file.Truncate(l.committed-last.start), last.file.Sync())
+		l.buffer, l.allocated = nil, l.committed
+		undoError := errors.Join(last.file.Truncate(l.committed-last.start), last.file.Sync())
+		l.needsReopen = undoError != nil
+		return errors.Join(err, undoError)
 	}
 	l.committed, l.buffer = end, l.buffer[:0]
 	if cap(l.buffer) > retainedBufferBytes {
@@ -158,8 +177,20 @@ func (l *Log) Commit() error {
 
 // Roll starts a new segment, which receives the buffered records.
 func (l *Log) Roll() error {
+	if l.needsReopen {
+		return errNeedsReopen
+	}
+	l.needsSegment = true
 	if err := l.mark.allocateFile(l.committed); err != nil {
 		return err
+	}
+	if count := len(l.segments); count > 0 { // Only the last segment has padding.
+		last := l.segments[count-1]
+		if size, err := last.file.GetSize(); err == nil && size > l.committed-last.start {
+			if err := last.file.Truncate(l.committed - last.start); err != nil {
+				return err
+			}
+		}
 	}
 	// An empty last segment has the new one's name.
 	if count := len(l.segments); count == 0 || l.segments[count-1].start < l.committed {
@@ -169,9 +200,13 @@ func (l *Log) Roll() error {
 		}
 		l.segments = append(l.segments, segment{start: l.committed, file: file})
 	}
-	l.allocated, l.needsSegment = l.committed, false
-	return l.directory.Sync()
+	err := l.directory.Sync()
+	l.allocated, l.needsSegment = l.committed, err != nil
+	return err
 }
+
+// NeedsSegment reports whether the next commit starts a new segment.
+func (l *Log) NeedsSegment() bool { return l.needsSegment }
 
 // Read returns the payload of the buffered or committed record at position. It is valid until the next call on l.
 func (l *Log) Read(position Position) ([]byte, error) {
@@ -215,16 +250,18 @@ func (l *Log) CopyForScan() *Log {
 	return &Log{segments: l.segments, lost: l.lost, committed: l.committed}
 }
 
-// DeleteBefore removes the segments before the one that starts at start.
-func (l *Log) DeleteBefore(start Position) error {
-	for len(l.segments) > 1 && l.segments[0].start < start {
-		first := l.segments[0]
-		l.segments = l.segments[1:]
-		if err := errors.Join(first.file.Close(), l.directory.Remove(formatSegmentName(first.start))); err != nil {
-			return err
-		}
+// DeleteBefore removes the segments before the one that starts at start. After an error, the next call retries.
+func (l *Log) DeleteBefore(start Position) (err error) {
+	for ; len(l.segments) > 1 && l.segments[0].start < start; l.segments = l.segments[1:] {
+		err = errors.Join(err, l.segments[0].file.Close())
+		l.unremoved = append(l.unremoved, formatSegmentName(l.segments[0].start))
 	}
-	return nil
+	l.unremoved = slices.DeleteFunc(l.unremoved, func(name string) bool {
+		removalError := l.directory.Remove(name)
+		err = errors.Join(err, removalError)
+		return removalError == nil || errors.Is(removalError, fs.ErrNotExist)
+	})
+	return err
 }
 
 // Close discards buffered records and closes the files.

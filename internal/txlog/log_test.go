@@ -77,7 +77,7 @@ func TestGoldenFormat(t *testing.T) {
 func TestReadReturnsBufferedAndCommittedRecords(t *testing.T) {
 	log, _, _, _ := openLog(t, nil)
 	records := map[Position]string{}
-	for _, size := range []int{1, 247, 248, 249, paddingBytes, MaxRecordBytes} {
+	for _, size := range []int{1, 247, 248, 249, DefaultPaddingBytes, MaxRecordBytes} {
 		payload := string(bytes.Repeat([]byte{byte(size) | 1}, size))
 		records[commitRecord(t, log, payload)] = payload
 		rollSegment(t, log)
@@ -143,7 +143,7 @@ func TestBadTailIsTornOnlyAboveTheMark(t *testing.T) {
 
 func FuzzOpen(f *testing.F) {
 	files, _ := buildTwoSegments(f)
-	f.Add(files[formatSegmentName(0)][:100], files[markName])
+	f.Add(append(files[formatSegmentName(0)], make([]byte, 50)...), files[markName])
 	f.Fuzz(func(t *testing.T, segment, mark []byte) {
 		log, directory, before, _ := openLog(t, map[string][]byte{formatSegmentName(0): segment, markName: mark})
 		commitRecord(t, log, "next")

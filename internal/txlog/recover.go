@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/vfs"
@@ -41,7 +40,7 @@ func Open(directory vfs.Directory, expected Range, knownLost []Range, visit Visi
 	if err != nil {
 		return nil, nil, err
 	}
-	log := &Log{directory: directory, mark: mark, lost: knownLost}
+	log := &Log{PaddingBytes: DefaultPaddingBytes, directory: directory, mark: mark, lost: knownLost}
 	lost, err := log.recoverSegments(expected, markPosition, visit)
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
@@ -200,7 +199,7 @@ type salvageReader struct {
 func (r salvageReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	const sectorBytes = 512
 	count, err := r.file.ReadAt(buffer, offset)
-	if !errors.Is(err, syscall.EIO) {
+	if !vfs.IsUnreadable(err) {
 		return count, err
 	}
 	size, err := r.file.GetSize()
@@ -212,7 +211,7 @@ func (r salvageReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		sectorEnd := min(start-start%sectorBytes+sectorBytes, end)
 		sector := buffer[start-offset : sectorEnd-offset]
 		_, err := r.file.ReadAt(sector, start)
-		if errors.Is(err, syscall.EIO) {
+		if vfs.IsUnreadable(err) {
 			*r.unreadableEnd = max(*r.unreadableEnd, r.start+sectorEnd)
 			copy(sector, bytes.Repeat([]byte{0xff}, sectorBytes))
 		} else if err != nil && !errors.Is(err, io.EOF) {

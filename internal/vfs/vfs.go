@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"syscall"
+	"slices"
 )
 
 // Directory holds files. Creating, renaming or removing a file is durable only after Sync on the file's own directory.
@@ -42,6 +42,16 @@ type File interface {
 // IsDamage reports whether err, from Open or a read, means that a file's content is lost, as opposed to a lack of
 // resources or permissions.
 func IsDamage(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) ||
+	return errors.Is(err, fs.ErrNotExist) || IsUnreadable(err) ||
 		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// IsUnreadable reports whether err, from a read, means a bad sector.
+func IsUnreadable(err error) bool { return isAnyError(err, unreadableErrors) }
+
+// IsFull reports whether err, from a write, means that the file system or a quota has no free space.
+func IsFull(err error) bool { return isAnyError(err, fullErrors) }
+
+func isAnyError(err error, targets []error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }

@@ -5,6 +5,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strconv"
 	"time"
@@ -156,7 +157,7 @@ func saveReconciliation(queue *outbox.Outbox, mark *watermark, coverage outbox.C
 	vector := queue.GetVector()
 	queue.StageRecovery(coverage)
 	stageUptime(queue, now)
-	if err := queue.Commit(); err != nil {
+	if err := queue.CommitIfPossible(); err != nil {
 		return err
 	}
 	return mark.recordReconciliation(vector, coverage)
@@ -192,10 +193,12 @@ func (r *Relay) recordUptime(ctx context.Context) error {
 		stageIsolation(r.outbox, isIsolated)
 		if ctx.Err() != nil {
 			break
-		} else if err := r.outbox.Commit(); err != nil {
+		}
+		err := r.outbox.Commit()
+		if err != nil && !errors.Is(err, outbox.ErrFull) {
 			return err
 		}
-		if isReconciled && r.replicator != nil {
+		if err == nil && isReconciled && r.replicator != nil {
 			r.replicator.savedUptime.Store(&now)
 		}
 		savedAt, wasIsolated = time.Now(), isIsolated

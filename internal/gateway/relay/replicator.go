@@ -146,7 +146,7 @@ func (r *replicator) pushEntries(ctx context.Context) (isDrained bool, err error
 		end, isDrained = r.outbox.FindMissing(reply.Vector), false
 	}
 	if r.applyReply(sentAt, reply, end, isDrained) {
-		err = r.outbox.Commit()
+		err = r.outbox.CommitIfPossible()
 	}
 	return isDrained, err
 }
@@ -264,6 +264,10 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	if err := r.outbox.BindStore(request.Store); err != nil {
 		return reply, refusal.New(refusal.Conflict, "%v", err)
 	}
+	savedIncarnation, err := r.outbox.UseIncarnation()
+	if err != nil {
+		return reply, err
+	}
 	reply.Version, reply.Incarnation, reply.Uptime = peerVersion, r.outbox.GetIncarnation(), time.Since(r.openedAt)
 	stagedThrough := r.getStagedThrough().Truncate(time.Minute)
 	if request.ReceiverIncarnation != reply.Incarnation {
@@ -292,7 +296,7 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 		r.peerRestarted <- struct{}{}
 	}
 	if status := r.outbox.GetStatus(); r.isReconciled {
-		cursor := outbox.Cursor{Incarnation: reply.Incarnation, Sequence: status.CommittedSequence}
+		cursor := outbox.Cursor{Incarnation: savedIncarnation, Sequence: status.CommittedSequence}
 		reply.State = &peerState{cursor, status.Coverage, stagedThrough, *r.savedUptime.Load()}
 		reply.Outages = r.outages.listRecent()
 	}

@@ -1,0 +1,141 @@
+package outbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/storesum/storesum/internal/txlog"
+	"github.com/storesum/storesum/internal/vfs"
+)
+
+// maxTailBytes bounds the committed entries that stay in memory for receivers that are up to date.
+const maxTailBytes = 256 << 10
+
+// Commit makes everything durable that was staged before the call. If the disk is full and no entry is staged, it
+// returns ErrFull, and the rest stays staged.
+func (o *Outbox) Commit() error {
+	o.logMutex.Lock()
+	defer o.logMutex.Unlock()
+	return o.commitStaged(false)
+}
+
+// CommitIfPossible is Commit for changes that can wait for free space, since the next entry's commit includes them.
+// So a full disk never stops the delivery, which is what frees it.
+func (o *Outbox) CommitIfPossible() error {
+	if err := o.Commit(); !errors.Is(err, ErrFull) {
+		return err
+	}
+	return nil
+}
+
+// CommitBefore makes the entries before sequence durable. Concurrent callers share an fsync, and none waits for a
+// later one.
+func (o *Outbox) CommitBefore(sequence uint64) error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for o.committedSequence < sequence {
+		switch {
+		case o.failure != nil:
+			return o.failure
+		case o.isCommitting:
+			o.commitEnded.Wait()
+		default:
+			o.isCommitting = true
+			o.mutex.Unlock()
+			_ = o.Commit() // An error is in o.failure.
+			o.mutex.Lock()
+			o.isCommitting = false
+			o.commitEnded.Broadcast()
+		}
+	}
+	return nil
+}
+
+func (o *Outbox) setFailure(err error) error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.failure == nil {
+		o.failure = err
+	}
+	return err
+}
+
+// commitStaged needs logMutex. On a full disk, it deletes delivered entries only for the sake of new ones.
+func (o *Outbox) commitStaged(shouldRoll bool) error {
+	for {
+		entryCount, err := o.writeStaged(shouldRoll)
+		switch {
+		case o.GetStatus().Failure != nil, !vfs.IsFull(err):
+			return o.setFailure(err)
+		case entryCount == 0:
+			return fmt.Errorf("%w: %w", ErrFull, err)
+		case !o.freeDiskSpace():
+			return o.setFailure(err) // A receiver may have the staged entries, so their sequence numbers cannot be reused.
+		}
+	}
+}
+
+// writeStaged needs logMutex. A state record follows the entries of its commit, since it includes them.
+func (o *Outbox) writeStaged(shouldRoll bool) (entryCount int, err error) {
+	o.mutex.Lock()
+	entries := o.tail[len(o.tail)-int(o.state.NextSequence-o.committedSequence):]
+	records, doubts := o.stagedAnnotations, o.state.Doubts
+	isEmpty := len(entries)+len(records) == 0 && !o.isStateChanged && !o.needsWholeState
+	shouldRoll = shouldRoll || o.log.NeedsSegment() || !isEmpty && o.isSegmentFull()
+	var record []byte
+	if shouldRoll || o.needsWholeState || o.log.GetSegmentBytes() == 0 {
+		record, err = o.state.encodeRecord(kindState)
+		records, o.wholeStateBytes = [][]byte{record}, int64(len(record))
+	} else if o.isStateChanged {
+		record, err = o.state.encodeRecord(kindUpdate)
+		records = append(records, record)
+	}
+	o.stagedAnnotations, o.isStateChanged, o.needsWholeState, err = nil, false, false, cmp.Or(o.failure, err)
+	o.mutex.Unlock()
+	if err == nil && shouldRoll {
+		o.rolledAt, err = o.GetTime(), o.log.Roll()
+	}
+	start := o.log.GetEnd()
+	if err == nil {
+		err = o.commitRecords(entries, records)
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if err != nil {
+		o.needsWholeState, o.isDiskFull = true, vfs.IsFull(err)
+		return len(entries), err
+	}
+	o.committedSequence, o.committedDoubts, o.isDiskFull = o.committedSequence+uint64(len(entries)), doubts, false
+	o.savedIncarnation = o.incarnation
+	o.usedBytes += o.log.GetEnd() - start - countEntryBytes(entries...)
+	o.tailBytes += countEntryBytes(entries...)
+	for o.tailBytes > maxTailBytes {
+		o.tailBytes -= countEntryBytes(o.tail[0])
+		o.tail[0], o.tail = Entry{}, o.tail[1:]
+	}
+	return len(entries), nil
+}
+
+// isSegmentFull needs both mutexes.
+func (o *Outbox) isSegmentFull() bool {
+	return o.log.GetSegmentBytes() >= o.config.MaxBytes/segmentCount+o.wholeStateBytes
+}
+
+// commitRecords needs logMutex.
+func (o *Outbox) commitRecords(entries []Entry, records [][]byte) error {
+	segmentStart, positions := o.log.GetEnd()-o.log.GetSegmentBytes(), make([]txlog.Position, len(entries))
+	for offset, entry := range entries {
+		positions[offset] = appendRecord(o.log, encodeEntry(entry))
+	}
+	for _, record := range records {
+		appendRecord(o.log, record)
+	}
+	if err := o.log.Commit(); err != nil {
+		return err
+	}
+	for offset, entry := range entries {
+		o.index.addEntry(segmentStart, positions[offset], o.committedSequence+uint64(offset), entry)
+	}
+	return nil
+}
