@@ -66,6 +66,7 @@ func (e *engine) adoptCells(a adoption) error {
 	if err := e.markAdoptedDays(a, previous.FindLastUnprovenDay()); err != nil {
 		return err
 	}
+	e.queueUnbookedRefunds(a, sums)
 	e.state.Deleted, e.state.Quarantine = nil, nil
 	if err := cmp.Or(e.adoptCoverage(a.base), e.restoreLostLinks()); err != nil {
 		return err
@@ -97,19 +98,17 @@ func (e *engine) openLedger(a adoption, sums map[cell.Day]balance.Amounts) {
 		current.SaleDays.add(day, day)
 		current.FirstDay = min(current.FirstDay, day)
 	}
-	var total balance.Amounts
 	for _, day := range slices.Sorted(maps.Keys(sums)) {
 		current.AddCounted(day, sums[day])
 		current.RequireSales(day, e.state.Quarantine.getCertainFootfall(day, sums[day].Footfall))
 		if e.state.Quarantine == nil { // The release that kept a quarantine guessed some refunds.
 			current.RequireRefunds(day, sums[day].Paid.Cents)
 		}
-		current.FirstDay, total = min(current.FirstDay, day), total.Add(sums[day])
+		current.FirstDay = min(current.FirstDay, day)
 		if _, dayEnd := e.store.Calendar.GetDayBounds(day); a.base.RecordedThrough == 0 { // The first release has none.
 			current.Horizon = max(current.Horizon, dayEnd.Unix()-1)
 		}
 	}
-	e.queueUnbookedRefunds(a, sums, total.Refunds.Subtract(total.Paid))
 }
 
 // sumCellsByDay also joins the days of each multi-day cell, and adds the cells' magnitudes to the state.
@@ -134,9 +133,18 @@ func (e *engine) sumCellsByDay() (map[cell.Day]balance.Amounts, error) {
 	return sums, nil
 }
 
-// queueUnbookedRefunds makes pending the refunds that the cells hold by sale date only. Their day of payment had no
-// cell, and is a guess among the flagged days, which the balance corrects.
-func (e *engine) queueUnbookedRefunds(a adoption, sums map[cell.Day]balance.Amounts, unbooked basket.Amount) {
+// queueUnbookedRefunds makes pending the refunds that the cells hold by sale date only. They count first for the log's
+// refunds paid that the cells lack, which must not be released again. The day of the rest had no cell, and is a guess
+// among the flagged days, which the balance corrects.
+func (e *engine) queueUnbookedRefunds(a adoption, sums map[cell.Day]balance.Amounts) {
+	var unbooked basket.Amount
+	for _, sum := range sums {
+		unbooked = unbooked.Add(sum.Refunds.Subtract(sum.Paid))
+	}
+	for day, paid := range e.state.Recovery.TakeUnreleasedPaid(unbooked) {
+		e.buffer.AddUnbookedRefund(day, paid)
+		unbooked = unbooked.Subtract(paid)
+	}
 	if unbooked.IsZero() {
 		return
 	}
@@ -182,7 +190,10 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 	revisableSince = min(cmp.Or(adopted.revisableSince, revisableSince), revisableSince)
 	var inexactDays daySet
 	inexactDays.addAll(slices.Concat(lostDays, adopted.listUnreleasedDays(), e.listDaysRevisableAtQuarantine()))
-	current.MarkReleased(func(day cell.Day) bool { return !inexactDays.contains(day) })
+	unrecordedDays, openDay := e.listUnrecordedDays(a.base), e.getDay(a.base.ReleasedThrough)
+	current.MarkReleased(func(day cell.Day) bool {
+		return day < openDay && !inexactDays.contains(day) && !unrecordedDays.contains(day)
+	})
 	inexactDays.addAll(slices.Concat(listFlaggedDays(a.base), adopted.gaps[wire.Gap_MISSING_LANE]))
 	for day := days.First; day <= days.Last; day++ {
 		if !e.isWholeDespiteQuarantine(day) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math"
@@ -264,7 +265,7 @@ func TestUnreleasedSalesOutliveTheWindowOnlyAsSums(t *testing.T) {
 	s.send(unreleased...)
 	s.advanceTo(40 * oneDay)
 	for name, content := range s.disk.CopyFiles() {
-		if len(content) > 4*len(unreleased) {
+		if content := bytes.TrimRight(content, "\x00"); len(content) > 4*len(unreleased) { // A segment is padded.
 			t.Errorf("file %s has %d bytes, enough for the unreleased baskets", name, len(content))
 		}
 	}

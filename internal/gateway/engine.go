@@ -51,8 +51,11 @@ type engine struct {
 	summary *wire.Summary
 	builder summaryBuilder
 
-	// loggedGaps are those of the log's last progress record, during a rebuild.
-	loggedGaps []*wire.Gap
+	// logged is the log's last progress record, during a rebuild.
+	logged progress
+	// loggedFacts and loggedFactsPosition belong to appendProgress.
+	loggedFacts         []byte
+	loggedFactsPosition txlog.Position
 	// dayFileDamage names the day files that were damaged when the engine opened.
 	dayFileDamage error
 
@@ -187,8 +190,6 @@ func (e *engine) commitChanges() (hasWritten bool, err error) {
 	e.recordRestart()
 	summary := e.buildSummary()
 	isNewVersion := e.minVersion > 0 || !proto.Equal(summary, e.summary)
-	hasNewGaps := isNewVersion && !slices.EqualFunc(listUnderivedGaps(summary), listUnderivedGaps(e.summary),
-		func(a, b *wire.Gap) bool { return proto.Equal(a, b) })
 	if isNewVersion {
 		summary.Version = e.getNextVersion()
 		e.recordDigest(summary)
@@ -199,7 +200,7 @@ func (e *engine) commitChanges() (hasWritten bool, err error) {
 	}
 	hasManualClockMoved := e.clock.reader == nil && !e.clock.now.Equal(e.savedClock)
 	if !e.needsCheckpoint && (isNewVersion || hasManualClockMoved) {
-		e.log.Append(e.encodeProgress())
+		e.appendProgress()
 	}
 	hasWritten = e.log.HasBuffered() || e.needsCheckpoint || e.rejected.needsSnapshot
 	if e.log.GetSegmentBytes() > maxSegmentBytes {
@@ -218,16 +219,21 @@ func (e *engine) commitChanges() (hasWritten bool, err error) {
 		}
 		return e.saveCheckpoint()
 	})
-	if err != nil || !hasNewGaps || !hadCheckpoint {
+	if err != nil || !hadCheckpoint || !e.hasUnloggedFacts() {
 		return hasWritten, err
 	}
-	e.log.Append(e.encodeProgress()) // A rebuild takes the gaps from the log, since they may be unacked.
+	e.appendProgress() // A rebuild takes those facts from the log, since they may be unacked.
 	return hasWritten, e.commitLog()
 }
 
 // commitLog makes the buffered records and the rejected list durable.
 func (e *engine) commitLog() error {
-	return e.commitWithRejected(commitPoint{LogEnd: e.log.GetEnd()}, e.log.Commit)
+	end := e.log.GetEnd()
+	err := e.commitWithRejected(commitPoint{LogEnd: end}, e.log.Commit)
+	if err == nil {
+		e.committedLogEnd = end
+	}
+	return err
 }
 
 // recordDigest adds next, which is about to become the current summary, to the history that HasVersion consults.
@@ -244,15 +250,6 @@ func (e *engine) recordDigest(next *wire.Summary) {
 	}
 	e.state.Digests = append(history, versionDigest{First: next.Version, Digest: next.Digest})
 	e.needsCheckpoint = true
-}
-
-// encodeProgress returns the log record of the clock, the acked version and the summary.
-func (e *engine) encodeProgress() []byte {
-	e.savedClock, e.savedAckedVersion = e.clock.now, e.ackedVersion
-	output := binary.AppendVarint([]byte{byte(link.KindProgress)}, e.savedClock.UnixNano())
-	output = binary.AppendUvarint(output, e.savedAckedVersion)
-	summary, _ := proto.Marshal(e.summary) // A message without strings always encodes.
-	return encoding.AppendBytes(output, summary)
 }
 
 // saveCheckpoint saves the state as of the log's current end.

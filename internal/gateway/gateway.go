@@ -19,6 +19,7 @@ import (
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/txlog"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -53,6 +54,8 @@ type session struct {
 	ackedVersion uint64
 	// published is the last durable summary, even without an engine. It is nil until the first recovery has finished.
 	published *wire.Summary
+	// committedLogEnd is the end of the log as of the last commit or recovery.
+	committedLogEnd txlog.Position
 	// hasClaimed is set once this process has checked its disk against the central state, and saved an epoch.
 	hasClaimed bool
 	// failedBatchDays are the days on which this process failed to save a batch. For a till, that is a downtime.
@@ -126,6 +129,7 @@ func (g *Gateway) recoverEngine() (err error) {
 		}
 	}
 	if err == nil {
+		g.committedLogEnd = g.engine.log.GetEnd()
 		g.publishVersion()
 	}
 	return err

@@ -5,11 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/refusal"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 // damagedCheckpointName is the last checkpoint that was unreadable. It is kept for diagnosis.
@@ -49,51 +46,6 @@ func (e *engine) dropDamagedDays() (dropped daySet, err error) {
 	return dropped, err
 }
 
-// keepUnsentDays returns central without the deletion of the days that a partial version has yet to bring, since a
-// rebuilt disk has their only copy. They must precede the correction window, so that they hold no later transaction.
-// Their last change must precede that version: a later release can hold amounts of other days, which the log would
-// record again. A version above this disk's is another disk's, so its number shows no order.
-func (e *engine) keepUnsentDays(central *wire.Delta) *wire.Delta {
-	if !e.state.IsRefolded || central.GetSummary().GetRecordedThrough() == 0 ||
-		central.Summary.Version >= e.summary.Version {
-		return central
-	}
-	unsentDays := newSummaryBuilder(central.Summary).withholding
-	unsentDays.remove(e.getFirstRevisableDay(central.Summary.RecordedThrough), cell.MaxDay)
-	kept := &wire.Delta{Summary: &wire.Summary{Digest: central.Summary.Digest}, Blocks: slices.Clone(central.Blocks)}
-	for _, info := range e.cells.ListDays() {
-		index := slices.IndexFunc(kept.Blocks, func(block *wire.Block) bool { return cell.Day(block.Day) == info.Day })
-		isUnsent := unsentDays.contains(info.Day) && info.Version < central.Summary.Version
-		if index >= 0 && len(kept.Blocks[index].Cells) == 0 && isUnsent {
-			kept.Blocks = slices.Delete(kept.Blocks, index, index+1)
-			kept.Summary.Digest += info.Digest
-		}
-	}
-	return kept
-}
-
-// listUnderivedGaps returns the gaps of summary that a rebuild cannot derive from the log and the rejected list.
-func listUnderivedGaps(summary *wire.Summary) []*wire.Gap {
-	return slices.DeleteFunc(slices.Clone(summary.GetGaps()), func(gap *wire.Gap) bool {
-		return gap.Reason == wire.Gap_NO_TRANSACTIONS || gap.Reason == wire.Gap_REJECTED_TRANSACTIONS ||
-			gap.Reason == wire.Gap_MISSING_LANE
-	})
-}
-
-// keepLoggedGaps lists the gaps from before a rebuild.
-func (e *engine) keepLoggedGaps() {
-	for _, gap := range e.loggedGaps {
-		days := crdt.ToDayRange(gap)
-		switch {
-		case gap.Reason.IsCleared():
-			e.state.ExplainedDays.add(days.First, days.Last)
-		case gap.Reason == wire.Gap_CONTROL_TOTAL_MISMATCH: // Its totals may be lost, and one other field must not end it.
-			e.builder.gaps[wire.Gap_DAMAGED_LOG].add(days.First, days.Last)
-		}
-		e.builder.addGaps([]*wire.Gap{gap})
-	}
-}
-
 // CheckCellsMayLeave refuses while the cells are a second fold of hours that an observer may have seen. The two can
 // differ by one basket.
 func (g *Gateway) CheckCellsMayLeave() error {
@@ -128,6 +80,7 @@ func (s *session) discardDerivedFiles() error {
 	case err == nil:
 		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
 		rebuilt.coverageState, rebuilt.Epoch = saved.state.coverageState, saved.state.Epoch
+		rebuilt.LostRanges, rebuilt.UnverifiedDays = saved.state.LostRanges, saved.state.UnverifiedDays
 	case !errors.Is(err, encoding.ErrDamaged):
 		return err
 	default:

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/cellstore"
@@ -91,6 +89,21 @@ func (e *engine) recoverState() error {
 	if err != nil {
 		return err
 	}
+	return e.recoverFromCheckpoint(saved)
+}
+
+// recoverWithLostRanges repeats a rebuild whose log names lost ranges that no checkpoint has kept. Their records may be
+// readable again, and would count beside their replayed copies.
+func (e *engine) recoverWithLostRanges(saved *checkpoint, lost []txlog.Range) error {
+	err := e.close()
+	*e, saved.state.LostRanges = engine{session: e.session, summary: &wire.Summary{}}, lost
+	if err != nil {
+		return err
+	}
+	return e.recoverFromCheckpoint(saved)
+}
+
+func (e *engine) recoverFromCheckpoint(saved *checkpoint) error {
 	if err := e.loadCheckpoint(saved); err != nil {
 		return err
 	}
@@ -98,6 +111,10 @@ func (e *engine) recoverState() error {
 	if err != nil {
 		return err
 	}
+	if lost := mergeRanges(saved.state.LostRanges, e.logged.LostRanges); !slices.Equal(lost, saved.state.LostRanges) {
+		return e.recoverWithLostRanges(saved, lost)
+	}
+	e.detectOlderDirectory()
 	e.addCopiedDays()
 	dropped, err := e.dropDamagedDays()
 	if err != nil {
@@ -116,7 +133,7 @@ func (e *engine) recoverState() error {
 	needsSalvage := len(newlyLost) > 0 || e.state.IsRebuilding || e.dayFileDamage != nil
 	switch {
 	case needsSalvage:
-		err = e.recoverDamagedLog(newlyLost, dropped)
+		err = e.recoverDamagedLog(newlyLost, dropped, len(saved.progress) == 0)
 	case e.state.Quarantine != nil:
 		err = e.adoptCells(adoption{base: e.summary})
 	default:
@@ -132,6 +149,18 @@ func (e *engine) recoverState() error {
 	e.refreshPreviousHashes()
 	_, err = e.commitChanges()
 	return err
+}
+
+// detectOlderDirectory treats a directory that lacks a commit of this process as the copy that it is: its volume has
+// been unmounted, emptied or restored. Continuing in the same epoch would overwrite the central days with its own.
+func (e *engine) detectOlderDirectory() {
+	version, publishedVersion := e.summary.Version, e.published.GetVersion()
+	if e.state.IsRebuilding || version >= publishedVersion && e.log.GetEnd() >= e.committedLogEnd {
+		return
+	}
+	e.forgetVersions(fmt.Errorf("the data directory has version %d and log position %d, after this process saved "+
+		"version %d and position %d", version, e.log.GetEnd(), publishedVersion, e.committedLogEnd))
+	e.hasOwnMark, e.hasCopiedMark, e.ackedVersion = false, true, e.savedAckedVersion
 }
 
 // openLog brings the id index, the summary and the rejected list up to date, and returns the log's new damage.
@@ -189,9 +218,9 @@ func (e *engine) loadCheckpoint(saved *checkpoint) (err error) {
 	}
 	if len(saved.progress) == 0 {
 		e.cells, e.buffer = cellstore.New(e.directory), privacy.NewBuffer(e.catalog, e.store.Code)
-		return e.cells.RemoveDayFiles()
+		return nil
 	}
-	if err := e.decodeProgress(saved.progress); err != nil {
+	if err := e.applyProgress(saved.progress); err != nil {
 		return err
 	}
 	e.cells, e.dayFileDamage = cellstore.Open(e.directory, saved.cells)
@@ -209,32 +238,13 @@ func (e *engine) loadCheckpoint(saved *checkpoint) (err error) {
 	return nil
 }
 
-func (e *engine) decodeProgress(payload []byte) error {
-	decoder := encoding.NewDecoder(payload[1:])
-	e.savedClock, e.savedAckedVersion = time.Unix(0, decoder.ReadVarint()), decoder.ReadUvarint()
-	e.summary = &wire.Summary{}
-	if proto.Unmarshal(decoder.ReadBytes(), e.summary) != nil || !decoder.IsComplete() {
-		return errors.New("a progress record is not readable by this build; run the storesum version that wrote it")
-	}
-	if e.summary.ChainRevision > e.catalog.Revision {
-		return fmt.Errorf("the data directory was written under chain revision %d, and its catalog is lost; "+
-			"start with a bundle of that revision or later, not %d", e.summary.ChainRevision, e.catalog.Revision)
-	}
-	return nil
-}
-
 // indexRecord is the first pass over the log: it indexes ids, and applies the other records after the checkpoint.
 func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 	switch kind := link.Kind(payload[0]); {
 	case kind.IsTransaction():
 		return e.links.IndexTransaction(position, payload)
 	case kind == link.KindProgress && e.state.IsRebuilding:
-		logged := engine{session: e.session}
-		err := logged.decodeProgress(payload)
-		e.loggedGaps = listUnderivedGaps(logged.summary)
-		e.state.EarliestTime = minNonzero(e.state.EarliestTime, logged.summary.GetRecordingSince())
-		e.minVersion = max(e.minVersion, logged.summary.GetVersion()+1) // keepUnsentDays orders releases by version.
-		return err
+		return e.readLoggedProgress(payload)
 	case kind == link.KindRejections:
 		return e.rejected.replayChanges(payload, position < e.state.Log.End)
 	case position < e.state.Log.End:
@@ -242,12 +252,12 @@ func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 	case kind == link.KindLaneCursor:
 		return e.state.Lanes.applyRecord(payload)
 	}
-	return e.decodeProgress(payload)
+	return e.applyProgress(payload)
 }
 
 // recoverDamagedLog continues after committed records were lost. A lost transaction was either released, and a replay
 // must not count it again, or pending, and only a replay can recover it. That is the situation of a restored disk.
-func (e *engine) recoverDamagedLog(lost []txlog.Range, dropped daySet) error {
+func (e *engine) recoverDamagedLog(lost []txlog.Range, dropped daySet, lacksCheckpoint bool) error {
 	var suspectDays daySet
 	hasLostRecords := len(lost) > 0
 	if hasLostRecords {
@@ -283,13 +293,20 @@ func (e *engine) recoverDamagedLog(lost []txlog.Range, dropped daySet) error {
 	if today := e.getDay(e.clock.now.Unix()); len(lost) > 0 {
 		suspectDays.add(min(previousDay, today), max(previousDay, today))
 	}
-	e.keepLoggedGaps()
+	e.keepLoggedFacts()
+	base := e.summary
+	if lacksCheckpoint {
+		base, dropped, err = e.salvageDayFiles()
+		if err != nil {
+			return err
+		}
+	}
 	awaitsRestore := e.state.IsRebuilding || len(dropped) > 0
 	e.state.IsRebuilding = false
 	suspectDays.addAll(dropped)
 	e.state.Quarantine = nil // The loss voids what an earlier release knew to be intact.
 	earlierGaps := slices.Clone(e.builder.gaps[wire.Gap_DAMAGED_LOG])
-	err = e.adoptCells(adoption{e.summary, suspectDays, wire.Gap_DAMAGED_LOG})
+	err = e.adoptCells(adoption{base, suspectDays, wire.Gap_DAMAGED_LOG})
 	if hasLostRecords { // The other copy of a lost record may have been an unacked cell of a dropped day.
 		e.state.DroppedGaps = nil
 	} else if awaitsRestore {

@@ -90,6 +90,9 @@ func toSalesAmounts(values cell.Values) balance.Amounts {
 	return balance.Amounts{Sales: basket.GetSales(values), Footfall: values[cell.Footfall]}
 }
 
+// countSales includes the cancelled ones.
+func (t dayTotals) countSales() int64 { return t.Sales[cell.Footfall] + t.Cancellations.Count }
+
 func (t dayTotals) toAmounts() balance.Amounts {
 	return toSalesAmounts(t.Sales).Add(balance.Amounts{Paid: t.Paid})
 }
@@ -145,7 +148,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			DeletedSales: toSalesAmounts(deleted.Sales),
 			HasEvidence:  !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
 			IsCovered:    e.state.Lanes.CoveredDays.contains(day),
-			SaleCount:    received.Sales[cell.Footfall] + received.Cancellations.Count,
+			SaleCount:    received.countSales(),
 			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
 			IsFinal:      isFinal(day), IsDeleted: isDeleted || received.EvictedVoidCount > 0,
 			HasUnlinkedReturn: received.UnlinkedCount > 0,

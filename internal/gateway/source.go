@@ -114,14 +114,22 @@ func (g *Gateway) Rebase(minVersion uint64, central *wire.Delta) error {
 			return nil
 		}
 		version := max(minVersion, e.summary.Version+1, central.GetSummary().GetVersion()+1)
-		err := e.cells.Adopt(e.keepUnsentDays(central), version)
+		kept, absent, err := e.keepAbsentDays(central)
+		if err == nil {
+			err = e.cells.Adopt(kept, version)
+		}
 		if errors.Is(err, crdt.ErrDiverged) || errors.Is(err, crdt.ErrInvalid) {
 			return errors.Join(refusal.New(refusal.Conflict, "the central state was not adopted"), err)
 		} else if err != nil {
 			return err
 		}
+		for day := range absent.keptDays.iterateDays {
+			if err := e.cells.MarkChanged(day, version); err != nil {
+				return err
+			}
+		}
 		e.minVersion = version
-		return e.continueFromCentral(central.Summary)
+		return e.continueFromCentral(central.Summary, absent)
 	})
 	return err
 }

@@ -93,11 +93,13 @@ func ReadEpoch(config Config) (uint64, error) {
 }
 
 // continueFromCentral restores from the version central, whose cells have been adopted.
-func (e *engine) continueFromCentral(central *wire.Summary) error {
+func (e *engine) continueFromCentral(central *wire.Summary, absent absentDays) error {
 	// A dropped day is whole again, unless central lacks some of it, which the balance then shows.
+	e.state.DroppedGaps.removeAll(e.listUnrecordedDays(central))
 	e.builder.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedGaps)
 	e.state.DroppedDays, e.state.DroppedGaps, e.state.CopiedDays = nil, nil, nil
 	suspectDays := e.listSuspectDays(central)
+	suspectDays.addAll(absent.lostDays)
 	// The totals behind an adopted mismatch are lost, so the agreement of one other field must not end its gap.
 	suspectDays.addAll(newSummaryBuilder(central).gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])
 	e.builder.addGaps(central.Gaps)
@@ -109,7 +111,7 @@ func (e *engine) continueFromCentral(central *wire.Summary) error {
 	e.logger.Warn("this disk is older than the central state; for the days listed as gaps, replay the tills' journals "+
 		"and send their control totals",
 		"central_version", central.Version, "days", suspectDays)
-	err := e.adoptCells(adoption{central, suspectDays, wire.Gap_GATEWAY_REPLACED})
+	err := e.adoptCells(adoption{absent.extendBase(central), suspectDays, wire.Gap_GATEWAY_REPLACED})
 	e.state.Epoch, e.state.AdoptedVersion = central.Epoch, central.Version
 	e.state.Writers = []writerRange{{Last: central.Version}}
 	return err

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -26,9 +25,6 @@ func TestRandomFailoversKeepEveryProperty(t *testing.T) {
 }
 
 func TestReplayEndsTheFlagsOfDaysThatALatePostingJoins(t *testing.T) {
-	if knownbug.ExpectFailure(t, "flag_after_whole_replay") {
-		return
-	}
 	if err := newFailoverRunner(840298, nil).runHistory(); err != nil {
 		t.Fatal(err)
 	}

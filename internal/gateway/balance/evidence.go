@@ -33,6 +33,14 @@ func (l *Ledger) RequireSales(day cell.Day, saleCount int64) {
 	l.ensureGroup(day).MinSaleCount += saleCount
 }
 
+// GetMinSaleCount returns the number of sales that the group of day is known to have had.
+func (l *Ledger) GetMinSaleCount(day cell.Day) int64 {
+	if g := l.findGroup(day); g != nil {
+		return g.MinSaleCount
+	}
+	return 0
+}
+
 // AddNewSale records a sale of day that the adopted cells cannot hold, so that it stands for none of theirs.
 func (l *Ledger) AddNewSale(day cell.Day) {
 	if g := l.findGroup(day); g != nil && g.MinSaleCount > 0 {

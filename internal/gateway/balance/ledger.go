@@ -138,6 +138,21 @@ func (l *Ledger) AddEffect(day cell.Day, effect Amounts, isArrival bool) {
 	g.SalesExcess = g.SalesExcess.Add(effect.SelectSales())
 }
 
+// TakeUnreleasedPaid removes up to limit from the positive refunds paid of the groups that were not released, flags
+// them, and returns the amounts by the day that books them.
+func (l *Ledger) TakeUnreleasedPaid(limit basket.Amount) map[cell.Day]basket.Amount {
+	amounts := map[cell.Day]basket.Amount{}
+	for _, g := range l.Groups {
+		paid := g.Balance.Paid
+		taken := basket.Amount{Cents: min(paid.Cents, limit.Cents), Units: max(min(paid.Units, limit.Units), 0)}
+		if !g.WasReleased && taken.Cents > 0 {
+			amounts[g.getLastDay()], g.Balance.Paid, limit = taken, paid.Subtract(taken), limit.Subtract(taken)
+			g.setFlag()
+		}
+	}
+	return amounts
+}
+
 // MarkRecorded notes the groups of which the log has a transaction at the adoption, and retention has deleted none.
 // Another disk may have released those days.
 func (l *Ledger) MarkRecorded(hasRecord, isDeleted func(cell.Day) bool) {

@@ -66,3 +66,17 @@ func (s *Store) replaceDay(day cell.Day, cells []cell.Cell, digestOffset, versio
 	}
 	return nil
 }
+
+// MarkChanged gives every cell of day version, so that a patch from an adopted version that lacks the day has them.
+func (s *Store) MarkChanged(day cell.Day, version uint64) error {
+	entries, err := s.readEntries(day)
+	index, found := s.findDay(day)
+	if err != nil || !found {
+		return err
+	}
+	for entryIndex := range entries {
+		entries[entryIndex].version = version
+	}
+	s.overlay[day], s.overlayBases[day], s.days[index].Version = entries, 0, version
+	return nil
+}

@@ -84,6 +84,14 @@ func (s *Store) findDay(day cell.Day) (int, bool) {
 	})
 }
 
+func (s *Store) readDayFile(day cell.Day) ([]entry, error) {
+	payload, err := vfs.ReadChecksummed(s.directory, formatFileName(day), dayFormat)
+	if err != nil {
+		return nil, err
+	}
+	return decodeEntries(day, payload)
+}
+
 // readEntries returns the day's file merged with its overlay, after checking them against the day's digest.
 func (s *Store) readEntries(day cell.Day) ([]entry, error) {
 	index, found := s.findDay(day)
@@ -91,11 +99,7 @@ func (s *Store) readEntries(day cell.Day) ([]entry, error) {
 		return nil, nil
 	}
 	name := formatFileName(day)
-	payload, err := vfs.ReadChecksummed(s.directory, name, dayFormat)
-	var entries []entry
-	if err == nil {
-		entries, err = decodeEntries(day, payload)
-	}
+	entries, err := s.readDayFile(day)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -275,15 +279,4 @@ func (s *Store) Compact() error {
 		delete(s.overlayBases, day)
 	}
 	return nil
-}
-
-// RemoveDayFiles removes the day files of an earlier store, so that a store from New can use the directory.
-func (s *Store) RemoveDayFiles() error {
-	names, err := s.directory.List()
-	for _, name := range names {
-		if err == nil && IsDayFile(name) {
-			err = s.directory.Remove(name)
-		}
-	}
-	return err
 }

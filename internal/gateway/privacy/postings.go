@@ -135,7 +135,31 @@ func (p postings) encode(awaitingDays, minorDays []cell.Day, closed closedDays) 
 }
 
 // AddPostedLate adds the postings of an adopted version, whose cells this Buffer did not release. posted may be nil.
-func (b *Buffer) AddPostedLate(posted *wire.PostedLate) {
+func (b *Buffer) AddPostedLate(posted *wire.PostedLate) { b.postings.addEncoded(posted) }
+
+// AddPostedRanges returns posted, which may be nil, with a posting across each of ranges.
+func AddPostedRanges(posted *wire.PostedLate, ranges []cell.DayRange) *wire.PostedLate {
+	if len(ranges) == 0 {
+		return posted
+	}
+	p := postings{}
+	p.addEncoded(posted)
+	for _, days := range ranges {
+		p.add(days.First, days.Last, false)
+	}
+	encoded := p.encode(nil, nil, closedDays{})
+	encoded.AwaitingDays = posted.GetAwaitingDays()
+	return encoded
+}
+
+// ListPostedRanges is Buffer.ListPostedRanges for the postings of a version.
+func ListPostedRanges(posted *wire.PostedLate) []cell.DayRange {
+	p := postings{}
+	p.addEncoded(posted)
+	return p.listRanges()
+}
+
+func (p postings) addEncoded(posted *wire.PostedLate) {
 	hasBit := func(bitmap []byte, bit int) bool { return bit/8 < len(bitmap) && bitmap[bit/8]>>(bit%8)&1 == 1 }
 	for bit := range 8 * max(len(posted.GetDays()), len(posted.GetCrossedDayEnds())) {
 		day := cell.Day(posted.FirstDay) + cell.Day(bit)
@@ -143,22 +167,32 @@ func (b *Buffer) AddPostedLate(posted *wire.PostedLate) {
 			continue
 		}
 		if hasBit(posted.Days, bit) {
-			b.postings.markDay(day, hasBit(posted.MinorDays, bit))
+			p.markDay(day, hasBit(posted.MinorDays, bit))
 		}
 		if hasBit(posted.CrossedDayEnds, bit) {
-			b.postings[day] |= crossedDayEnd
+			p[day] |= crossedDayEnd
 		}
 	}
 }
 
 // ListPostedRanges returns, ascending, each pair of successive posted days that an amount has moved between or across.
-func (b *Buffer) ListPostedRanges() (ranges []cell.DayRange) {
+func (b *Buffer) ListPostedRanges() []cell.DayRange { return b.postings.listRanges() }
+
+// ListJoinedDays returns, ascending, day and the days that postings connect with it.
+func (b *Buffer) ListJoinedDays(day cell.Day) []cell.Day {
+	if days := b.postings.listJoinedDays(day); len(days) > 0 {
+		return days
+	}
+	return []cell.Day{day}
+}
+
+func (p postings) listRanges() (ranges []cell.DayRange) {
 	var previous cell.Day
-	for _, day := range slices.Sorted(maps.Keys(b.postings)) {
-		if b.postings[day]&postedDay == 0 {
+	for _, day := range slices.Sorted(maps.Keys(p)) {
+		if p[day]&postedDay == 0 {
 			continue
 		}
-		if b.postings[day-1]&crossedDayEnd != 0 {
+		if p[day-1]&crossedDayEnd != 0 {
 			ranges = append(ranges, cell.DayRange{First: previous, Last: day})
 		}
 		previous = day
