@@ -9,10 +9,18 @@ import (
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
-// The tills trade and the analysts query throughout. The gateways have acked versions that the backup lacks.
 func TestBackupOfThePreviousReleaseRestoresUnderLoad(t *testing.T) {
+	testRestoreUnderLoad(t, clustertest.PreviousCommit)
+}
+
+func TestBackupOfTheFourthReleaseRestoresUnderLoad(t *testing.T) {
+	testRestoreUnderLoad(t, clustertest.FourthCommit)
+}
+
+// The tills trade and the analysts query throughout. The gateways have acked versions that the backup lacks.
+func testRestoreUnderLoad(t *testing.T, commit string) {
 	t.Parallel()
-	f := startFixture(t, buildRelease(t, clustertest.PreviousCommit), 3)
+	f := startFixture(t, buildRelease(t, commit), 3)
 	runUnderLoad := func(procedure func()) {
 		var traffic errgroup.Group
 		traffic.Go(func() error { return f.runSteps(stepsPerDay) })

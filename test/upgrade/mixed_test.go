@@ -15,8 +15,16 @@ import (
 )
 
 func TestPreviousReleaseRunsWithCurrentNodes(t *testing.T) {
+	testRollingUpgrades(t, clustertest.PreviousCommit)
+}
+
+func TestFourthReleaseRunsWithCurrentNodes(t *testing.T) {
+	testRollingUpgrades(t, clustertest.FourthCommit)
+}
+
+func testRollingUpgrades(t *testing.T, commit string) {
 	t.Parallel()
-	previous := buildRelease(t, clustertest.PreviousCommit)
+	previous := buildRelease(t, commit)
 	// 4 aggregators have overlapping replica sets, and 6 have two disjoint ones.
 	for _, aggregatorCount := range []int{3, 4, 6} {
 		t.Run(fmt.Sprint(aggregatorCount, " aggregators"), func(t *testing.T) {

@@ -13,6 +13,8 @@ type release struct {
 	// isFirst means that it has no store groups, attributes, day close, named tokens or backups, and that
 	// current aggregators refuse its Go client.
 	isFirst bool
+	// hasNegativeLimits means that its bounds allow for coupons, as the current ones do.
+	hasNegativeLimits bool
 }
 
 func buildRelease(t *testing.T, commit string) release {
@@ -20,7 +22,10 @@ func buildRelease(t *testing.T, commit string) release {
 		return release{binary: filepath.Join(clustertest.BuildRelease(t, commit), "storesum"), isFirst: true}
 	}
 	directory := clustertest.BuildRelease(t, commit, "testdata/oldclient")
-	return release{binary: filepath.Join(directory, "storesum"), clientBinary: filepath.Join(directory, "oldclient")}
+	return release{
+		binary: filepath.Join(directory, "storesum"), clientBinary: filepath.Join(directory, "oldclient"),
+		hasNegativeLimits: commit == clustertest.PreviousCommit,
+	}
 }
 
 func requireNoError(t *testing.T, err error) {

@@ -69,7 +69,7 @@ func (f *fixture) readReports(aggregator *localcluster.Aggregator) (reports []re
 		if len(result.Rows) == 0 {
 			f.t.Fatalf("%s has no rows for %s", aggregator.ID, query)
 		}
-		if aggregator.Binary == f.previous.binary {
+		if aggregator.Binary == f.previous.binary && !f.previous.hasNegativeLimits {
 			result.addNegativeLimits()
 		}
 		reports = append(reports, result)

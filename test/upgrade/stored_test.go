@@ -20,11 +20,11 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	t.Parallel()
 	for _, commit := range []string{
 		clustertest.FirstCommit, clustertest.SecondCommit, clustertest.ThirdCommit, clustertest.InterimCommit,
-		clustertest.PreviousCommit,
+		clustertest.FourthCommit, clustertest.PreviousCommit,
 	} {
 		t.Run(commit[:7], func(t *testing.T) {
 			t.Parallel()
-			hasReturnCaveats := commit == clustertest.InterimCommit || commit == clustertest.PreviousCommit
+			hasReturnCaveats := commit == clustertest.InterimCommit || commit == clustertest.FourthCommit
 			runOfflineUpgrade(startFixture(t, buildRelease(t, commit), 3), hasReturnCaveats)
 		})
 	}

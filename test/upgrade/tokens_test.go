@@ -14,7 +14,7 @@ import (
 // The previous release ignores unknown fields of a token, so it must never run under a catalog that has one.
 func TestPreviousReleaseNeverAcceptsALimitedToken(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, buildRelease(t, clustertest.PreviousCommit), 3)
+	f := startFixture(t, buildRelease(t, clustertest.FourthCommit), 3)
 	addToken := func(limit ...string) (string, error) {
 		arguments := append([]string{"cluster", "add-token", "manager", "--chain-dir", f.BundleDirectory}, limit...)
 		output, err := exec.CommandContext(t.Context(), clustertest.GetBinary(t), arguments...).Output()

@@ -33,7 +33,7 @@ func TestFiveReplicasServeWithThreeUp(t *testing.T) {
 
 func TestRollingUpgradeOfFiveReplicas(t *testing.T) {
 	skipIfShort(t)
-	previousBinary := filepath.Join(clustertest.BuildRelease(t, clustertest.PreviousCommit), "storesum")
+	previousBinary := filepath.Join(clustertest.BuildRelease(t, clustertest.FourthCommit), "storesum")
 	f := startFixture(t, fixtureOptions{aggregatorCount: 5, replicationFactor: 5, binary: previousBinary})
 	for index, upgraded := range f.Aggregators {
 		upgraded.Binary = clustertest.GetBinary(t)

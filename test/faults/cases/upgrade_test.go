@@ -172,7 +172,7 @@ func TestBackupOfThePreviousReleaseRestoresWhole(t *testing.T) {
 }
 
 func buildPreviousBinary(t *testing.T) string {
-	return buildBinary(t, clustertest.PreviousCommit)
+	return buildBinary(t, clustertest.FourthCommit)
 }
 
 func (f *fixture) upgradeNode(node *localcluster.Node) {
