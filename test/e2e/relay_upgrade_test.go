@@ -8,13 +8,10 @@ import (
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
-// firstLaneCommit is the release with version 1 of the lane protocol, the relays' protocol and the outbox format.
-const firstLaneCommit = "35c90a62d74ce020f2d46118a9193a830f47e05f"
-
 // The order passes through each mix: a new relay with an old peer and an old gateway, and an old relay with a new one.
 func TestPairUpgradesOneProcessAtATime(t *testing.T) {
 	s := newLaneStore(t)
-	oldBinary := filepath.Join(clustertest.BuildRelease(t, firstLaneCommit), "storesum")
+	oldBinary := filepath.Join(clustertest.BuildRelease(t, clustertest.PreviousCommit), "storesum")
 	s.ctx = newContext(t) // The build can take most of the first timeout.
 	var err error
 	s.pair, err = s.AddPair(s.Gateways[0], true)
