@@ -59,7 +59,7 @@ func (l caveatList) join(added ...caveatDays) caveatList {
 	spareCount := crdt.MaxSummaryRanges - maxConditionalRanges*len(joined)
 	for index := range joined {
 		entry, limit := &joined[index], maxConditionalRanges
-		if entry.IsUnconditional {
+		if entry.IsUnconditional || entry.Kind == wire.Caveat_OUTSIDE_LANES {
 			limit = max(limit, min(len(entry.Days), maxUnconditionalRanges, limit+spareCount))
 			spareCount -= limit - maxConditionalRanges
 		}
@@ -204,6 +204,9 @@ func (e *engine) refreshCaveats() error {
 	e.builder.caveats = nil
 	temporary := slices.Concat(
 		convertCaveats(e.buffer.ListOpenCaveats()), e.listRecoveryCaveats(), e.refreshUnverifiedCaveats())
+	if editedDays := e.state.Lanes.Edits.Days; len(editedDays) > 0 {
+		temporary = append(temporary, newOutsideCaveat(editedDays))
+	}
 	for _, entry := range e.state.Caveats.join(temporary...) {
 		for _, days := range entry.Days {
 			e.builder.caveats = append(e.builder.caveats, &wire.Caveat{

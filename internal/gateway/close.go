@@ -201,12 +201,23 @@ func (e *engine) checkControlTotals() {
 	var verified daySet
 	waitingVoidCounts := e.countWaitingVoids()
 	mismatched := &e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH]
+	for day := range mismatched.subtract(e.state.LostMismatchDays).iterateDays {
+		if _, hasTotals := e.state.ControlTotals[day]; !hasTotals {
+			e.state.LostMismatchDays.add(day, day)
+			e.needsCheckpoint = true
+		}
+	}
 	for day, totals := range e.state.ControlTotals {
 		if e.findControlDifferences(day, waitingVoidCounts[day]) != nil {
 			mismatched.add(day, day)
 			continue
 		}
-		mismatched.remove(day, day)
+		if totals.canVerify() {
+			e.state.LostMismatchDays.remove(day, day)
+		}
+		if !e.state.LostMismatchDays.contains(day) {
+			mismatched.remove(day, day)
+		}
 		if totals.canVerify() && e.state.Recovery.IsProven(day) {
 			verified.add(day, day)
 		}

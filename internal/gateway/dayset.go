@@ -61,6 +61,16 @@ func (s *daySet) removeAll(other daySet) {
 	}
 }
 
+// subtract returns the days of s that other lacks.
+func (s daySet) subtract(other daySet) daySet {
+	remaining := slices.Clone(s)
+	remaining.removeAll(other)
+	return remaining
+}
+
+// intersect returns the days of s that other has too.
+func (s daySet) intersect(other daySet) daySet { return s.subtract(s.subtract(other)) }
+
 // coalesceRanges adds the days between the closest ranges until at most maxRangeCount ranges remain.
 func (s *daySet) coalesceRanges(maxRangeCount int) {
 	for distance := cell.Day(2); len(*s) > maxRangeCount; distance *= 2 {

@@ -46,6 +46,9 @@ type engine struct {
 
 	// lateDays have gained transactions in closed hours since the last run.
 	lateDays daySet
+	// lastDoubts are those of the last reply to a lane. unackedOutsideDays is their Unacked as of the last commit.
+	lastDoubts         doubts
+	unackedOutsideDays daySet
 
 	// summary is the last durable version, and is never modified. builder is the next one.
 	summary *wire.Summary
@@ -186,6 +189,9 @@ func (e *engine) getNextVersion() uint64 { return max(e.summary.Version+1, e.min
 // commitChanges makes every change durable. It creates a version if the summary has changed. New transactions and a
 // changed summary share one log write; changed cells need a checkpoint, which saves them atomically with the buffer.
 func (e *engine) commitChanges() (hasWritten bool, err error) {
+	if err := e.refreshLaneDoubts(); err != nil {
+		return false, err
+	}
 	e.markDowntimes()
 	e.recordRestart()
 	summary := e.buildSummary()

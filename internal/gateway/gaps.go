@@ -49,6 +49,8 @@ type coverageState struct {
 	// AdoptedSilentDays were silent in an adopted version. They stay listed until they are explained, because the
 	// adopted cells may lack the usual hours with which later transactions would be compared.
 	AdoptedSilentDays daySet `json:"adopted_silent_days,omitempty"`
+	// LostMismatchDays differed from control totals that this disk lacks. Only totals that can verify end that gap.
+	LostMismatchDays daySet `json:"lost_mismatch_days,omitempty"`
 	// Received sums the log, and what has been deleted from it since the last adoption.
 	Received      dailyTotals                `json:"received,omitempty"`
 	ControlTotals map[cell.Day]ControlTotals `json:"control_totals,omitempty"`
@@ -263,6 +265,8 @@ func (e *engine) clearGaps(days cell.DayRange) (cleared daySet) {
 	}
 	gaps[wire.Gap_CLEARED_SILENCE].removeAll(gaps[wire.Gap_CLEARED])
 	e.state.ExplainedDays.addAll(cleared)
+	e.state.LostMismatchDays.removeAll(cleared)
+	e.state.Lanes.Edits.MissingDays.removeAll(cleared)
 	e.state.Recovery.ReopenedDays.remove(days.First, days.Last)
 	e.discardControlTotals(cleared)
 	e.logger.Info("operator cleared gaps", "days", cleared)

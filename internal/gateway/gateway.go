@@ -250,6 +250,11 @@ var errNotCommitted = refusal.New(refusal.Unavailable, "the batch was not saved;
 // Ingest records lines and returns once they are durable. Concurrent calls share one fsync.
 // With isHistory, transactions older than the correction window are accepted.
 func (g *Gateway) Ingest(lines []pos.Line, isHistory bool) (IngestReport, error) {
+	if isHistory {
+		if err := g.prepareHistory(lines); err != nil {
+			return IngestReport{}, err
+		}
+	}
 	own := &batch{lines: lines, isHistory: isHistory}
 	err := g.saveBatch(own)
 	return own.report, err

@@ -3,7 +3,6 @@ package gateway
 // What the lanes' cursors show about days. See docs/integrators/lanes.md.
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 // laneLossReasons are the lossReasons whose gaps the lanes end.
 var laneLossReasons = []wire.Gap_Reason{wire.Gap_GATEWAY_REPLACED, wire.Gap_DAMAGED_LOG, wire.Gap_SECOND_GATEWAY}
 
-// laneState is the part of a checkpoint that describes the lanes. It is zero in a store that never had any.
+// laneState is the part of a checkpoint that describes the lanes.
 type laneState struct {
 	laneCursors
 	// CoveredDays have ended, and every lane has reported them whole, to this gateway or to one whose cells it adopted.
@@ -23,7 +22,15 @@ type laneState struct {
 	// LossTime is when this disk last learned that it may lack transactions, in Unix seconds, or 0.
 	LossTime int64 `json:"loss_time,omitempty"`
 	// SettledDays were covered, exact and too old to change in the adopted version. Their replay is no new information.
-	SettledDays daySet `json:"settled_days,omitempty"`
+	SettledDays daySet    `json:"settled_days,omitempty"`
+	Edits       laneEdits `json:"edits,omitzero"`
+	// MarkVersion is the first version with every mark of a source outside the lanes.
+	MarkVersion uint64 `json:"mark_version,omitempty"`
+	// Inherited has the doubts that the outboxes have from other gateways, until this one has claimed an epoch.
+	Inherited []doubts `json:"inherited,omitempty"`
+	// AdoptedEpoch and AdoptedVersion name the last central version that this disk has adopted.
+	AdoptedEpoch   uint64 `json:"adopted_epoch,omitempty"`
+	AdoptedVersion uint64 `json:"adopted_version,omitempty"`
 }
 
 // hasClaim reports whether some lane has delivered all that it has since the last loss.
@@ -60,7 +67,7 @@ func (e *engine) hasLaneEvidence(day cell.Day) bool {
 		return e.hasLanes(day) && e.hasLaneEvidence(firstDay)
 	}
 	_, isDeleted := e.state.Deleted[day]
-	if isDeleted || !e.isCoveredUntil(day, e.state.Lanes.LossTime) || e.cells.IsExpired(day) {
+	if isDeleted || !e.isCoveredUntil(day, e.state.Lanes.LossTime) || e.cells.IsExpired(day) || e.hasOutsideSource(day) {
 		return false
 	}
 	return !e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(day) || !e.rejected.listEntryDays().contains(day)
@@ -69,7 +76,8 @@ func (e *engine) hasLaneEvidence(day cell.Day) bool {
 // refreshLaneCoverage is the part of refreshCoverage that follows from the cursors.
 func (e *engine) refreshLaneCoverage() {
 	gaps, through := &e.builder.gaps, e.builder.releasedThrough
-	gaps[wire.Gap_MISSING_LANE] = nil
+	e.state.Lanes.Edits.MissingDays.removeAll(e.state.VerifiedDays)
+	gaps[wire.Gap_MISSING_LANE] = slices.Clone(e.state.Lanes.Edits.MissingDays)
 	if len(e.store.Lanes) == 0 || e.builder.recordingSince == 0 {
 		return
 	}
@@ -81,8 +89,7 @@ func (e *engine) refreshLaneCoverage() {
 			e.state.Lanes.CoveredDays.add(day, day)
 			e.state.ExplainedDays.add(day, day)
 			e.needsCheckpoint = true
-		case isCovered, e.state.VerifiedDays.contains(day), gaps[wire.Gap_CLEARED].contains(day):
-		case e.store.IsWithinDates(day) || e.state.Activity[day] != nil: // A store can trade despite a closure.
+		case !isCovered && e.needsLaneEvidence(day):
 			gaps[wire.Gap_MISSING_LANE].add(day, day)
 		}
 	}
@@ -93,6 +100,12 @@ func (e *engine) refreshLaneCoverage() {
 			}
 		}
 	}
+}
+
+// needsLaneEvidence reports whether day is a gap while a lane has not reported it. A store can trade despite a closure.
+func (e *engine) needsLaneEvidence(day cell.Day) bool {
+	return !e.state.VerifiedDays.contains(day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) &&
+		(e.store.IsWithinDates(day) || e.state.Activity[day] != nil)
 }
 
 // discardLaneClaims follows a loss. A lane can confirm a late transaction that is dated within an earlier claim, and
@@ -114,7 +127,12 @@ func (e *engine) discardLaneClaims() {
 func (e *engine) adoptLaneCoverage(a adoption) {
 	lanes, adopted := &e.state.Lanes, newSummaryBuilder(a.base)
 	e.discardLaneClaims()
-	lanes.CoveredDays = nil
+	e.adoptLaneEdits(a.base, adopted.gaps[wire.Gap_MISSING_LANE])
+	if a.base.Epoch != 0 {
+		lanes.AdoptedEpoch, lanes.AdoptedVersion = a.base.Epoch, a.base.Version
+		lanes.Inherited = slices.DeleteFunc(lanes.Inherited, lanes.hasAdopted)
+	}
+	lanes.MarkVersion, lanes.CoveredDays = e.getNextVersion(), nil
 	if a.base.RecordingSince != 0 {
 		lanes.CoveredDays = e.selectLaneDays(e.getDay(a.base.RecordingSince), e.getDay(a.base.ReleasedThrough)-1)
 	}
@@ -124,21 +142,13 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 	lanes.SettledDays.remove(adopted.revisableSince, cell.MaxDay)
 	lanes.SettledDays.removeAll(slices.Concat(slices.Concat(adopted.gaps[:]...), listFlaggedDays(a.base),
 		adopted.listUnreleasedDays(), e.state.DroppedDays))
-	// A replay brings the rejected transactions again, so it accounts for the entries that are gone.
-	replayedDays := e.selectLaneDays(e.getReplayStart(), e.getDay(lanes.LossTime))
-	var evictedDays daySet
-	for day := range replayedDays.iterateDays {
-		if e.rejected.EvictedDays.contains(day) {
-			evictedDays.add(day, day)
-		}
-	}
-	e.rejected.forgetEvictedDays(slices.Concat(evictedDays, lanes.SettledDays))
-	e.builder.gaps[cmp.Or(a.reason, wire.Gap_GATEWAY_REPLACED)].addAll(evictedDays)
+	// A replay lists the lanes' rejected transactions again. It cannot show that the evicted entries were only those.
+	evictedDays := e.selectLaneDays(e.getReplayStart(), e.getDay(lanes.LossTime)).intersect(e.rejected.EvictedDays)
 	for _, reason := range laneLossReasons { // This disk's own doubts about those days are outdated.
 		e.builder.gaps[reason].removeAll(lanes.SettledDays)
 	}
 	if a.reason != wire.Gap_GATEWAY_REPLACED || len(e.state.Deleted)+len(evictedDays) > 0 {
-		lanes.laneCursors = laneCursors{}
+		lanes.laneCursors = laneCursors{Exchanges: lanes.Exchanges}
 	}
 }
 

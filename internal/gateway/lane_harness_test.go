@@ -17,6 +17,7 @@ type testOutbox struct {
 	laneID, id string
 	lines      []simulate.Transaction
 	since      time.Duration
+	doubts     string
 }
 
 // laneStore is a testStore with the lanes "a" and "b".
@@ -46,9 +47,13 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 	if report.Lane.Outbox == o.id {
 		header.First, header.IsRestart = report.Lane.NextSequence, false
 	}
+	header.Doubts = o.doubts
 	report, err = s.IngestLane(header, encodeLines(s.t, o.lines[header.First:]))
 	if err != nil || report.IsOutOfSequence {
 		s.t.Fatalf("IngestLane(%+v) = %+v, %v", header, report, err)
+	}
+	if o.doubts = report.Doubts; o.doubts != header.Doubts {
+		s.deliverThrough(o, through)
 	}
 	return report
 }

@@ -47,6 +47,9 @@ func (g *Gateway) IngestLane(header lane.Header, lines []pos.Line) (LaneReport, 
 	if count := len(header.Confirmations); count != 0 && count != len(lines) {
 		return LaneReport{}, refusal.New(refusal.Invalid, "confirmed describes %d lines; the batch has %d", count, len(lines))
 	}
+	if err := g.inheritDoubts(header); err != nil {
+		return LaneReport{}, err
+	}
 	own := &batch{lines: lines, lane: &laneBatch{header: header}}
 	err := g.saveBatch(own)
 	own.lane.reply.DuplicateLines = own.duplicateLines
@@ -81,6 +84,7 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 	header, lanes := member.lane.header, &e.state.Lanes
 	cursor := lanes.Cursors[header.Lane]
 	member.report = IngestReport{Rejected: []Rejection{}}
+	var ownDoubts string
 	if cursor.Accepts(header) {
 		if lanes.ReplayStart == 0 {
 			lanes.ReplayStart = e.getReplayStart()
@@ -92,7 +96,11 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		if e.clock.reader != nil {
 			cursor = cursor.LimitClaim(reading.getLatest())
 		}
-		changed := laneCursors{map[string]lane.Cursor{header.Lane: cursor}, lanes.ReplayStart}
+		changed := laneCursors{Cursors: map[string]lane.Cursor{header.Lane: cursor}, ReplayStart: lanes.ReplayStart}
+		ownDoubts = e.encodeOwnDoubts()
+		if exchange := (doubtExchange{header.Doubts, ownDoubts}); exchange != lanes.Exchanges[header.Lane] {
+			changed.Exchanges = map[string]doubtExchange{header.Lane: exchange}
+		}
 		encoded, _ := json.Marshal(changed) // It has only strings and integers.
 		e.log.Append(append([]byte{byte(link.KindLaneCursor)}, encoded...))
 		lanes.mergeCursors(changed)
@@ -100,6 +108,7 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		member.lane.isOutOfSequence = !header.IsHandshake()
 	}
 	member.lane.reply = e.buildLaneReply(cursor, header, reading)
+	member.lane.reply.Doubts = ownDoubts
 	return linkedIDs, err
 }
 
@@ -132,14 +141,19 @@ func (s *session) getReplayStart() cell.Day {
 type laneCursors struct {
 	Cursors map[string]lane.Cursor `json:"cursors,omitempty"`
 	// ReplayStart is the first day of which a replay is recorded, and so the first that a cursor can cover.
-	ReplayStart cell.Day `json:"replay_start,omitzero"`
+	ReplayStart cell.Day                 `json:"replay_start,omitzero"`
+	Exchanges   map[string]doubtExchange `json:"exchanges,omitempty"`
 }
 
 func (c *laneCursors) mergeCursors(changed laneCursors) {
 	if c.Cursors == nil {
 		c.Cursors = map[string]lane.Cursor{}
 	}
+	if c.Exchanges == nil {
+		c.Exchanges = map[string]doubtExchange{}
+	}
 	maps.Copy(c.Cursors, changed.Cursors)
+	maps.Copy(c.Exchanges, changed.Exchanges)
 	c.ReplayStart = changed.ReplayStart
 }
 

@@ -65,7 +65,7 @@ func TestRestartOfAnOutboxRepeatsDeletedDaysHarmlessly(t *testing.T) {
 	s.requireHealed()
 }
 
-func TestReplayKeepsARejectionAGapUntilItsCorrection(t *testing.T) {
+func TestAdoptedRejectionIsAGapUntilItsCorrectionAndControlTotals(t *testing.T) {
 	s := newSyncedLaneStore(t)
 	s.sendThrough(s.a, newReturn("refund", "", oneDay+10*time.Hour, -100))
 	s.syncAsNewProcess()
@@ -75,6 +75,8 @@ func TestReplayKeepsARejectionAGapUntilItsCorrection(t *testing.T) {
 	s.requireGaps("gateway_replaced 1..1, rejected_transactions 1..1")
 	s.sendThrough(s.a, newReturn("refund", "", oneDay+10*time.Hour, 100))
 	s.reportUntil(2*oneDay+12*time.Hour, s.a, s.b)
+	s.requireGaps("rejected_transactions 1..1") // The lost gateway can have had other rejections.
+	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 1, 1)
 	s.requireGaps("")
 	s.requireUnverifiedDays("")
 }

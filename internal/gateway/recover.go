@@ -195,7 +195,7 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 		rejectedDays.removeAll(e.rejected.listDays())
 	}
 	if len(newlyLost) > 0 || !e.rejected.hasFile { // The entries behind these gaps are lost.
-		e.rejected.addEvictedDays(*rejectedDays)
+		e.rejected.addLostDays(*rejectedDays)
 	}
 	e.listRejectedDays()
 	return newlyLost, nil

@@ -217,8 +217,7 @@ func (l *rejectedList) evictOldest(windowDays int) {
 		}
 		return true
 	})
-	l.addEvictedDays(originalDays)
-	l.addUnverifiedDays(originalDays)
+	l.addLostDays(originalDays)
 }
 
 func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
@@ -237,6 +236,12 @@ func (l *rejectedList) addEvictedDays(days daySet) {
 	l.EvictedDays.addAll(days)
 	l.EvictedDays.coalesceRanges(maxRangesPerReason)
 	l.needsSnapshot = true
+}
+
+// addLostDays follows the loss of the entries behind the gaps of days. No earlier control totals account for those.
+func (l *rejectedList) addLostDays(days daySet) {
+	l.addEvictedDays(days)
+	l.addUnverifiedDays(days)
 }
 
 // forgetEvictedDays follows control totals that account for the evicted entries of days.

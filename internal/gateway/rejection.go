@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -39,6 +40,11 @@ type Rejection struct {
 }
 
 func (r *Rejection) Error() string { return r.Message }
+
+func isRejection(err error) bool {
+	_, isRejected := errors.AsType[*Rejection](err)
+	return isRejected
+}
 
 func newRejection(code, format string, arguments ...any) *Rejection {
 	return &Rejection{Code: code, Message: fmt.Sprintf(format, arguments...)}
@@ -211,7 +217,10 @@ func (g *Gateway) Resubmit(options ResubmitOptions) (IngestReport, error) {
 			return err
 		}
 		resubmitted = selected
-		return e.ingestBatches([]*batch{resubmitted})
+		if err := e.ingestBatches([]*batch{resubmitted}); err != nil {
+			return err
+		}
+		return e.markResubmitted(resubmitted)
 	})
 	return resubmitted.report, err
 }

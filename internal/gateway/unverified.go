@@ -12,9 +12,12 @@ import (
 // before it sends their transactions, so no version has those without the mark.
 func (g *Gateway) MarkUnverified(days []cell.Day) (uint64, error) {
 	return g.updateState(func(e *engine) error {
+		var marked daySet
 		for _, day := range slices.Sorted(slices.Values(days)) {
-			e.state.UnverifiedDays.add(day, day)
+			marked.add(day, day)
 		}
+		e.state.UnverifiedDays.addAll(marked)
+		e.markOutsideLanes(marked)
 		e.needsCheckpoint = true
 		return e.refreshCaveats()
 	})
@@ -26,7 +29,7 @@ func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	e.markDowntimes()
 	days := slices.Clone(e.state.UnverifiedDays)
 	days.removeAll(e.state.VerifiedDays)
-	days.removeAll(e.state.Lanes.CoveredDays)
+	days.removeAll(e.state.Lanes.CoveredDays.subtract(e.listOutsideDays()))
 	if !slices.Equal(days, e.state.UnverifiedDays) {
 		e.state.UnverifiedDays, e.needsCheckpoint = days, true
 	}

@@ -208,7 +208,8 @@ func (s *sender) getBatchLength(entries []*receipt.Entry) int {
 	return len(entries)
 }
 
-// sendBatch sends a batch as history if it may be older than the correction window, by the gateway's clock.
+// sendBatch sends a batch as history if it may be older than the correction window, by the gateway's clock, or if
+// the store has lanes, beside which a gateway accepts only history.
 func (s *sender) sendBatch(ctx context.Context, plan *importPlan, batch []*receipt.Entry) error {
 	var lines [][]byte
 	var lineEntries []*receipt.Entry
@@ -220,7 +221,7 @@ func (s *sender) sendBatch(ctx context.Context, plan *importPlan, batch []*recei
 	}
 	path, body := "/v1/transactions", bytes.Join(lines, []byte("\n"))
 	s.isHistory = s.isHistory || batch[0].Time.Before(s.status.Time.AddDate(0, 0, 1-s.Catalog.CorrectionWindowDays))
-	if s.isHistory {
+	if s.isHistory || len(s.Store.Lanes) > 0 {
 		path += "?history=true"
 	}
 	var reply client.IngestReport

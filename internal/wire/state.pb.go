@@ -52,6 +52,9 @@ const (
 	// A replay's sales are booked without their hour or category, with any sign. The store's total of each day is
 	// unaffected, and its finer figures have no bounds and no comparison. Only first and last have a meaning.
 	Caveat_UNALLOCATED_REPLAY Caveat_Kind = 11
+	// These days have a source that no listed lane replays, so the lanes prove none of them after a loss. Only a
+	// restoring gateway reads it.
+	Caveat_OUTSIDE_LANES Caveat_Kind = 12
 )
 
 // Enum value maps for Caveat_Kind.
@@ -69,6 +72,7 @@ var (
 		9:  "OUTDATED_CALENDAR",
 		10: "UNVERIFIED",
 		11: "UNALLOCATED_REPLAY",
+		12: "OUTSIDE_LANES",
 	}
 	Caveat_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -83,6 +87,7 @@ var (
 		"OUTDATED_CALENDAR":        9,
 		"UNVERIFIED":               10,
 		"UNALLOCATED_REPLAY":       11,
+		"OUTSIDE_LANES":            12,
 	}
 )
 
@@ -1179,14 +1184,14 @@ const file_state_proto_rawDesc = "" +
 	"\x0fsilent_closures\x18\x13 \x03(\v2\x15.storesum.v1.DayRangeR\x0esilentClosures\x12'\n" +
 	"\x0frevisable_since\x18\x14 \x01(\x05R\x0erevisableSince\x12+\n" +
 	"\x11announced_through\x18\x19 \x01(\x03R\x10announcedThrough\x12#\n" +
-	"\rbase_versions\x18\x1a \x03(\x04R\fbaseVersions\"\xe9\x03\n" +
+	"\rbase_versions\x18\x1a \x03(\x04R\fbaseVersions\"\xfc\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x18.storesum.v1.Caveat.KindR\x04kind\x12\x18\n" +
 	"\aproduct\x18\x04 \x01(\rR\aproduct\x12)\n" +
 	"\x10is_unconditional\x18\x05 \x01(\bR\x0fisUnconditional\x12)\n" +
-	"\x10complete_members\x18\x06 \x01(\x04R\x0fcompleteMembers\"\x96\x02\n" +
+	"\x10complete_members\x18\x06 \x01(\x04R\x0fcompleteMembers\"\xa9\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18NEGATIVE_HOURLY_CATEGORY\x10\x01\x12\x1b\n" +
@@ -1201,7 +1206,8 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"UNVERIFIED\x10\n" +
 	"\x12\x16\n" +
-	"\x12UNALLOCATED_REPLAY\x10\v\"L\n" +
+	"\x12UNALLOCATED_REPLAY\x10\v\x12\x11\n" +
+	"\rOUTSIDE_LANES\x10\f\"L\n" +
 	"\bConflict\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x05R\x05first\x12\x12\n" +

@@ -1,14 +1,21 @@
 package server
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
+	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/lane"
 )
+
+// History waits markCopyTimeout for a copy of its days' mark. An idle outbox sends a heartbeat every 10 seconds.
+const markCopyTimeout, markPollInterval = 15 * time.Second, 100 * time.Millisecond
 
 func (s *server) postTransactions(writer http.ResponseWriter, request *http.Request) (any, error) {
 	query := request.URL.Query()
@@ -20,7 +27,7 @@ func (s *server) postTransactions(writer http.ResponseWriter, request *http.Requ
 		return nil, httpapi.NewInvalidError("history is %q; expected true or false", query.Get("history"))
 	}
 	return nil, s.admission.admitBatch(writer, request, func(writer http.ResponseWriter, body []byte) error {
-		return s.saveBatch(writer, body, isHistory)
+		return s.saveBatch(request.Context(), writer, body, isHistory)
 	})
 }
 
@@ -47,12 +54,18 @@ func (a *admission) admitBatch(
 	return save(guardClient(writer), body)
 }
 
-func (s *server) saveBatch(writer http.ResponseWriter, body []byte, isHistory bool) error {
+func (s *server) saveBatch(ctx context.Context, writer http.ResponseWriter, body []byte, isHistory bool) error {
 	lines, err := pos.ParseBatch(body)
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, markCopyTimeout)
+	defer cancel()
 	report, err := s.Gateway.Ingest(lines, isHistory)
+	for errors.Is(err, gateway.ErrMarkNotCopied) && ctx.Err() == nil {
+		time.Sleep(markPollInterval)
+		report, err = s.Gateway.Ingest(lines, isHistory)
+	}
 	if err != nil {
 		return err
 	}

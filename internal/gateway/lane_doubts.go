@@ -1,0 +1,212 @@
+package gateway
+
+// A replay of the outboxes restores the lanes' transactions, but not what a lost gateway had learned from other input
+// and not yet sent. So each reply gives the outbox the days in doubt, and each batch returns them. A copy that is out
+// of date can only add a flag. See docs/internals/formats/gateway-checkpoint.md.
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/encoding"
+	"github.com/storesum/storesum/internal/lane"
+	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+const (
+	doubtsFormat = 1
+	// maxDoubtRanges keeps encoded doubts under 2,048 bytes.
+	maxDoubtRanges = 56
+	// maxInheritedCount bounds laneState.Inherited.
+	maxInheritedCount = 32
+)
+
+// doubts is the days that a successor must not take as proven by the lanes.
+type doubts struct {
+	// Version is the first that lists these days. Epoch is that of its writer, or 0 if the writer has not claimed one.
+	Epoch   uint64 `json:"epoch,omitempty"`
+	Version uint64 `json:"version,omitempty"`
+	// Outside has the days of a replay with a source outside the lanes. Unacked has such days, of any age, whose
+	// transactions the aggregators may lack.
+	Outside    daySet `json:"outside,omitempty"`
+	Unacked    daySet `json:"unacked,omitempty"`
+	Mismatched daySet `json:"mismatched,omitempty"`
+	Rejected   daySet `json:"rejected,omitempty"`
+}
+
+// doubtExchange is the encoded doubts of a lane's last batch, and of the reply. This disk has taken both into account.
+type doubtExchange struct {
+	Received string `json:"received,omitempty"`
+	Sent     string `json:"sent,omitempty"`
+}
+
+func (d *doubts) listSets() [4]*daySet {
+	return [...]*daySet{&d.Outside, &d.Unacked, &d.Mismatched, &d.Rejected}
+}
+
+func (d *doubts) addAll(other doubts) {
+	for index, added := range other.listSets() {
+		d.listSets()[index].addAll(*added)
+	}
+}
+
+// encodeDoubts returns "" if d has no day.
+func encodeDoubts(d doubts) string {
+	output := binary.AppendUvarint(binary.AppendUvarint([]byte{doubtsFormat}, d.Epoch), d.Version)
+	rangeCount := 0
+	for _, set := range d.listSets() {
+		ranges, previous := slices.Clone(*set), cell.Day(0)
+		ranges.coalesceRanges(maxDoubtRanges)
+		output, rangeCount = binary.AppendUvarint(output, uint64(len(ranges))), rangeCount+len(ranges)
+		for _, days := range ranges {
+			first, last := min(max(days.First, previous), cell.MaxDay), min(max(days.Last, previous), cell.MaxDay)
+			output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(first-previous)), uint64(last-first))
+			previous = last
+		}
+	}
+	if rangeCount == 0 {
+		return ""
+	}
+	return base64.RawURLEncoding.EncodeToString(output)
+}
+
+func decodeDoubts(text string) (d doubts, _ error) {
+	if text == "" {
+		return d, nil
+	}
+	input, err := base64.RawURLEncoding.DecodeString(text)
+	decoder := encoding.NewDecoder(input)
+	decoder.Check(decoder.ReadUvarint() == doubtsFormat, "the format is unknown")
+	d.Epoch, d.Version = decoder.ReadUvarint(), decoder.ReadUvarint()
+	for _, set := range d.listSets() {
+		last := cell.Day(0)
+		for range decoder.ReadCount(maxDoubtRanges) {
+			first := last + cell.Day(decoder.ReadCount(int(cell.MaxDay-last)))
+			last = first + cell.Day(decoder.ReadCount(int(cell.MaxDay-first)))
+			set.add(first, last)
+		}
+	}
+	if err != nil || !decoder.IsComplete() {
+		return doubts{}, refusal.New(refusal.Invalid, "doubts is %.80q; expected the doubts of a gateway's reply", text)
+	}
+	return d, nil
+}
+
+// encodeOwnDoubts returns the doubts for a reply. The result changes only with their days or the epoch.
+func (e *engine) encodeOwnDoubts() string {
+	gaps := &e.builder.gaps
+	current := doubts{Version: e.lastDoubts.Version, Outside: e.listOutsideDays()}
+	current.addAll(doubts{
+		Unacked: e.unackedOutsideDays, Mismatched: gaps[wire.Gap_CONTROL_TOTAL_MISMATCH],
+		Rejected: gaps[wire.Gap_REJECTED_TRANSACTIONS],
+	})
+	for _, inherited := range e.state.Lanes.Inherited {
+		current.addAll(inherited)
+	}
+	current.Outside.remove(0, e.getReplayStart()-1)
+	if e.hasClaimed {
+		current.Epoch = e.state.Epoch
+	}
+	if encodeDoubts(current) != encodeDoubts(e.lastDoubts) {
+		current.Version = e.getNextVersion()
+	}
+	e.lastDoubts = current
+	return encodeDoubts(current)
+}
+
+// refreshUnackedOutsideDays reads the cell store, which a lane's batch cannot do during a release.
+func (e *engine) refreshUnackedOutsideDays() {
+	e.unackedOutsideDays = e.listOutsideDays()
+	if len(e.unackedOutsideDays) == 0 {
+		return
+	}
+	unacked := e.builder.listUnreleasedDays()
+	unacked.add(min(e.findFirstUnackedDay(), e.getDay(e.builder.releasedThrough)), cell.MaxDay)
+	e.unackedOutsideDays = e.unackedOutsideDays.intersect(unacked)
+}
+
+// inheritDoubts saves the doubts of header, unless this disk has given or received them. It precedes the batch, so no
+// claim counts without them.
+func (g *Gateway) inheritDoubts(header lane.Header) error {
+	if header.Doubts == "" || g.hasExchanged(header) {
+		return nil
+	}
+	received, err := decodeDoubts(header.Doubts)
+	if err != nil {
+		return err
+	}
+	_, err = g.updateState(func(e *engine) error {
+		lanes := &e.state.Lanes
+		if lanes.hasAdopted(received) || slices.ContainsFunc(lanes.Inherited, func(inherited doubts) bool {
+			return encodeDoubts(inherited) == header.Doubts
+		}) {
+			return nil
+		}
+		lanes.Inherited, e.needsCheckpoint = append(lanes.Inherited, received), true
+		if len(lanes.Inherited) > maxInheritedCount {
+			lanes.Inherited[1].addAll(lanes.Inherited[0])
+			lanes.Inherited[1].Epoch, lanes.Inherited = 0, lanes.Inherited[1:]
+		}
+		return nil
+	})
+	return err
+}
+
+func (g *Gateway) hasExchanged(header lane.Header) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.engine == nil {
+		return false
+	}
+	exchange := g.engine.state.Lanes.Exchanges[header.Lane]
+	return header.Doubts == exchange.Received || header.Doubts == exchange.Sent
+}
+
+// hasAdopted reports whether the last adopted central version supersedes d.
+func (s *laneState) hasAdopted(d doubts) bool {
+	return d.Epoch != 0 && d.Epoch == s.AdoptedEpoch && d.Version <= s.AdoptedVersion
+}
+
+// applyInheritedDoubts makes the inherited doubts this gateway's own, and reports whether there were any. It waits for
+// the claim: nothing leaves the store before that, and an adoption may show that their evidence has arrived.
+func (e *engine) applyInheritedDoubts() bool {
+	lanes := &e.state.Lanes
+	if !e.hasClaimed || len(lanes.Inherited) == 0 {
+		return false
+	}
+	for _, inherited := range lanes.Inherited {
+		e.markOutsideLanes(inherited.Outside)
+		e.markOutsideLanes(inherited.Unacked)
+		e.state.UnverifiedDays.addAll(inherited.Unacked)
+		e.rejected.addLostDays(inherited.Rejected)
+		e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].addAll(inherited.Mismatched)
+		e.state.LostMismatchDays.addAll(inherited.Mismatched)
+		outdatedDays := slices.Concat(inherited.Unacked, inherited.Mismatched)
+		e.state.VerifiedDays.removeAll(outdatedDays)
+		e.discardControlTotals(inherited.Unacked)
+		e.discardControlTotals(inherited.Mismatched)
+	}
+	lanes.Inherited = nil
+	e.listRejectedDays()
+	return true
+}
+
+// hasOutsideSource reports whether day has a source outside the lanes, by this disk's knowledge or an outbox's.
+func (e *engine) hasOutsideSource(day cell.Day) bool {
+	return e.listOutsideDays().contains(day) || slices.ContainsFunc(e.state.Lanes.Inherited, func(d doubts) bool {
+		return d.Outside.contains(day)
+	})
+}
+
+// refreshLaneDoubts precedes each commit.
+func (e *engine) refreshLaneDoubts() error {
+	hasEdits, hasInherited := e.applyLaneEdits(), e.applyInheritedDoubts()
+	e.refreshUnackedOutsideDays()
+	if hasEdits || hasInherited {
+		return e.refreshCaveats()
+	}
+	return nil
+}

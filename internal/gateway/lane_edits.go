@@ -1,0 +1,94 @@
+package gateway
+
+// An edit of a store's lanes changes what later days need. It ends no gap of an earlier day.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// laneEdits is the part of a checkpoint that follows from the edits of the store's lanes.
+type laneEdits struct {
+	// Listed is the store's lanes at the last commit, if HasListed.
+	Listed    []chain.Lane `json:"listed,omitempty"`
+	HasListed bool         `json:"has_listed,omitempty"`
+	// Revision is the chain revision of the last edit.
+	Revision uint64 `json:"revision,omitempty"`
+	// Days have a source that the edits have left outside the lanes: a lane that is no longer expected, or direct posts.
+	Days daySet `json:"days,omitempty"`
+	// MissingDays lack a lane that may no longer be listed, so only control totals or a clearing end their gap.
+	MissingDays daySet `json:"missing_days,omitempty"`
+}
+
+// applyLaneEdits compares the store's lanes with those of the last commit, and reports whether they differ.
+func (e *engine) applyLaneEdits() bool {
+	lanes, edits := &e.state.Lanes, &e.state.Lanes.Edits
+	previous, hasPrevious := edits.Listed, edits.HasListed
+	edits.Listed, edits.HasListed = e.store.Lanes, true
+	if slices.EqualFunc(previous, e.store.Lanes, areLanesEqual) {
+		return false
+	}
+	e.needsCheckpoint = true
+	if !hasPrevious || e.builder.recordingSince == 0 && e.state.EarliestTime == 0 {
+		return false
+	}
+	edits.Revision = e.catalog.Revision
+	now := e.clock.readTime().now
+	for day := e.getDay(minNonzero(e.builder.recordingSince, e.state.EarliestTime)); day <= e.getDay(now.Unix()); day++ {
+		before, after := listExpectedLanes(previous, day), listExpectedLanes(e.store.Lanes, day)
+		start, end := e.store.Calendar.GetDayBounds(day)
+		for _, id := range before {
+			if !slices.Contains(after, id) {
+				e.removeLaneFromDay(id, day, start, minTime(end, now))
+			}
+		}
+		if slices.ContainsFunc(after, func(id string) bool { return !slices.Contains(before, id) }) {
+			lanes.CoveredDays.remove(day, day)
+		}
+		if len(before) == 0 && len(after) > 0 && e.state.Activity[day] != nil {
+			edits.Days.add(day, day)
+		}
+	}
+	return true
+}
+
+// removeLaneFromDay follows an edit after which the lane id is not expected on day, which has run from start to end.
+func (e *engine) removeLaneFromDay(id string, day cell.Day, start, end time.Time) {
+	lanes := &e.state.Lanes
+	lanes.Edits.Days.add(day, day)
+	if !lanes.CoveredDays.contains(day) && !lanes.Cursors[id].Covers(start, end) && e.needsLaneEvidence(day) {
+		lanes.Edits.MissingDays.add(day, day)
+		e.builder.gaps[wire.Gap_MISSING_LANE].add(day, day)
+	}
+}
+
+// adoptLaneEdits keeps the gaps of adopted whose lane may no longer be listed. A writer that knew this disk's last edit
+// has judged it with its own cursors, which are the later ones.
+func (e *engine) adoptLaneEdits(base *wire.Summary, missingDays daySet) {
+	edits := &e.state.Lanes.Edits
+	if base.ChainRevision >= edits.Revision {
+		edits.Days, edits.MissingDays = nil, nil
+	}
+	if base.ChainRevision == e.catalog.Revision {
+		missingDays = missingDays.intersect(e.listOutsideDays())
+	}
+	edits.MissingDays.addAll(missingDays)
+}
+
+func listExpectedLanes(lanes []chain.Lane, day cell.Day) (ids []string) {
+	for _, listed := range lanes {
+		if listed.IsExpected(day) {
+			ids = append(ids, listed.ID)
+		}
+	}
+	return ids
+}
+
+func areLanesEqual(a, b chain.Lane) bool {
+	isEqual := func(a, b *cell.Day) bool { return a == b || a != nil && b != nil && *a == *b }
+	return a.ID == b.ID && isEqual(a.From, b.From) && isEqual(a.To, b.To)
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+)
+
+func TestRemovalOfALaneEndsNoGap(t *testing.T) {
+	remaining := []chain.Lane{{ID: "a"}}
+	for name, removeLane := range map[string]func(*laneStore){
+		"deletion":   func(s *laneStore) { s.setLanes(remaining...) },
+		"earlier to": func(s *laneStore) { s.setLanes(remaining[0], chain.Lane{ID: "b", To: new(getTestDay(0))}) },
+		"deletion during a stop": func(s *laneStore) {
+			s.config.Catalog = s.config.Catalog.Clone()
+			s.config.Catalog.Stores[0].Lanes = remaining
+			s.restart(s.disk.CopyFiles())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSyncedLaneStore(t)
+			s.reportUntil(2*oneDay+8*time.Hour, s.a)
+			removeLane(s)
+			s.reportUntil(4*oneDay+8*time.Hour, s.a)
+			s.requireGaps("missing_lane 1..2")
+			s.syncAsNewProcess()
+
+			s.replaceDisk(nil)
+			s.syncAsNewProcess()
+			s.reportUntil(5*oneDay+8*time.Hour, s.a)
+			s.closeWithCounts(s.a.lines, 2, 2)
+			if !s.isFlagged(0) || !s.hasGapOnDay(1) || s.hasGapOnDay(2) || s.isFlagged(4) {
+				t.Errorf("the gaps are %q after a takeover, expected day 1, with day 0 unverified", s.formatGaps())
+			}
+		})
+	}
+}
+
+func TestAddedLaneIsExpectedOnCoveredDays(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.reportUntil(2*oneDay+8*time.Hour, s.a, s.b)
+	s.setLanes(append(slices.Clone(s.store.Lanes), chain.Lane{ID: "c", From: new(getTestDay(1))})...)
+	s.reportUntil(2*oneDay+10*time.Hour, s.a, s.b)
+	s.requireGaps("missing_lane 1..2")
+	s.reportUntil(2*oneDay+12*time.Hour, s.a, s.b, &testOutbox{laneID: "c", id: "c1"})
+	s.requireGaps("")
+}
+
+func TestLanesProveNoDayWithDirectSalesFromBeforeTheirListing(t *testing.T) {
+	s := &laneStore{newTestStore(t), &testOutbox{laneID: "a", id: "a1"}, &testOutbox{laneID: "b", id: "b1"}}
+	s.send(newSales("direct", 3, 8*time.Hour)...)
+	s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b"})
+	s.syncAsNewProcess()
+	s.takeOverAt(7 * time.Hour)
+	s.tradeInBothLanes(9 * time.Hour)
+	s.reportUntil(2*oneDay, s.a, s.b)
+	if !s.isFlagged(0) {
+		t.Error("day 0 is exact without its direct sales")
+	}
+}

@@ -1,0 +1,125 @@
+package gateway
+
+// Lanes prove only what the listed lanes have delivered. A day with any other source (an import, a resubmission, a
+// direct post or a removed lane) has the caveat OUTSIDE_LANES for good, so after a loss only control totals prove it.
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// ErrMarkNotCopied refuses history until a successor of this gateway would know that the lanes lack it.
+var ErrMarkNotCopied = refusal.New(refusal.Unavailable, "history of a day with lanes is saved only once an aggregator "+
+	"or the lanes' outboxes know of it, and none has confirmed that yet; nothing was saved; send the batch again")
+
+// listOutsideDays returns the days with a source outside the lanes.
+func (e *engine) listOutsideDays() daySet {
+	days := e.listCaveatDays(wire.Caveat_OUTSIDE_LANES)
+	days.addAll(e.state.Lanes.Edits.Days)
+	return days
+}
+
+// markOutsideLanes adds the caveat to those of days that have lanes. The caller then calls refreshCaveats.
+func (e *engine) markOutsideLanes(days daySet) {
+	var added daySet
+	for day := range days.subtract(e.listCaveatDays(wire.Caveat_OUTSIDE_LANES)).iterateDays {
+		if e.hasLanes(day) {
+			added.add(day, day)
+		}
+	}
+	if len(added) > 0 {
+		e.state.Caveats = e.state.Caveats.join(newOutsideCaveat(added))
+		e.state.Lanes.MarkVersion, e.needsCheckpoint = e.getNextVersion(), true
+		e.minVersion = e.getNextVersion()
+	}
+}
+
+// newOutsideCaveat is conditional, since a query takes an unconditional caveat of any kind for hidden rows.
+func newOutsideCaveat(days daySet) caveatDays {
+	return caveatDays{privacy.Caveat{Kind: wire.Caveat_OUTSIDE_LANES}, days}
+}
+
+// prepareHistory marks the days with lanes on which lines have a new transaction. It returns ErrMarkNotCopied until
+// the mark would outlast this disk. The mark is a commit of its own, since a batch that is saved during a release
+// writes no checkpoint.
+func (g *Gateway) prepareHistory(lines []pos.Line) error {
+	if len(g.GetCatalog().Stores[0].Lanes) == 0 {
+		return nil
+	}
+	isCopied := true
+	_, err := g.updateState(func(e *engine) error {
+		days, err := e.findNewLaneDays(lines)
+		if err != nil || len(days) == 0 {
+			return err
+		}
+		e.markOutsideLanes(days)
+		isCopied = e.isMarkCopied(days)
+		return e.refreshCaveats()
+	})
+	if err == nil && !isCopied {
+		return ErrMarkNotCopied
+	}
+	return err
+}
+
+// findNewLaneDays returns the days with lanes on which lines have a transaction that is not recorded.
+func (e *engine) findNewLaneDays(lines []pos.Line) (days daySet, _ error) {
+	for index := range lines {
+		line := &lines[index]
+		day := e.getDay(line.Time.Unix())
+		if line.Err != nil || days.contains(day) || !e.hasLanes(day) {
+			continue
+		}
+		existing, err := e.findRepeated(new(e.shoppers.hashTransaction(line.Transaction)), "")
+		if err != nil && !isRejection(err) {
+			return nil, err
+		}
+		if existing == nil {
+			days.add(day, day)
+		}
+	}
+	return days, nil
+}
+
+// isMarkCopied reports whether the aggregators have the mark of days, or two outboxes have. One outbox is enough if no
+// other lane is reporting. Days before the replay need no copy in an outbox, since no lane proves them.
+func (e *engine) isMarkCopied(days daySet) bool {
+	if e.ackedVersion >= e.state.Lanes.MarkVersion {
+		return true
+	}
+	days = slices.Clone(days)
+	days.remove(0, e.getReplayStart()-1)
+	copyCount, awaitedCount := 0, 0
+	for _, listed := range e.store.Lanes {
+		saved, _ := decodeDoubts(e.state.Lanes.Exchanges[listed.ID].Received) // IngestLane has checked it.
+		if len(days.subtract(saved.Outside)) == 0 {
+			copyCount++
+		} else if e.clock.now.UnixMilli()-e.state.Lanes.Cursors[listed.ID].ClaimTime <= maxLaneSilence.Milliseconds() {
+			awaitedCount++
+		}
+	}
+	return copyCount >= 2 || copyCount == 1 && awaitedCount == 0
+}
+
+// markResubmitted marks the days of the lines of resubmitted that are now recorded. A replay rejects those again.
+func (e *engine) markResubmitted(resubmitted *batch) error {
+	isRejected := map[int]bool{}
+	for _, rejected := range resubmitted.report.Rejected {
+		isRejected[rejected.Line] = true
+	}
+	var days daySet
+	for index := range resubmitted.lines {
+		if line := &resubmitted.lines[index]; !isRejected[line.Number] {
+			days.add(e.getDay(line.Time.Unix()), e.getDay(line.Time.Unix()))
+		}
+	}
+	if days = days.subtract(e.listOutsideDays()); len(e.store.Lanes) == 0 || len(days) == 0 {
+		return nil
+	}
+	e.markOutsideLanes(days)
+	return e.refreshCaveats()
+}

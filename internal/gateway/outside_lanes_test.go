@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+// importHistory sends transactions as history, once copyMark has taken the mark of their days off the disk.
+func (s *laneStore) importHistory(copyMark func(), transactions ...simulate.Transaction) {
+	s.t.Helper()
+	if _, err := s.Ingest(encodeLines(s.t, transactions), true); !errors.Is(err, ErrMarkNotCopied) {
+		s.t.Fatalf("Ingest returned %v before any copy of the mark, expected ErrMarkNotCopied", err)
+	}
+	copyMark()
+	if codes := s.sendForCodes(true, transactions...); codes != "" {
+		s.t.Fatalf("the history has the rejections %q", codes)
+	}
+}
+
+func (s *laneStore) sendHeartbeats() {
+	s.sendThrough(s.a)
+	s.sendThrough(s.b)
+}
+
+func TestTakeoverKeepsImportedReturns(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	var returns []simulate.Transaction
+	for index, sale := range s.a.lines[20:] {
+		returns = append(returns, newReturn(fmt.Sprint("desk-", index), sale.ID, oneDay+10*time.Hour, 100))
+	}
+	s.importHistory(s.syncAsNewProcess, returns...)
+	s.reportUntil(3*oneDay, s.a, s.b)
+	s.syncAsNewProcess()
+	s.a.doubts, s.b.doubts = "", ""
+	s.takeOverAt(4 * oneDay)
+	if cents := s.sumCentral(cell.ViewPartition).RefundCents; cents != 2000 || !s.isFlagged(1) {
+		t.Fatalf("the refunds are %d cents and isFlagged(1) is %t, expected 2000 and true", cents, s.isFlagged(1))
+	}
+	s.sendForCodes(true, returns...)
+	s.a.lines = append(s.a.lines, returns...)
+	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 1, 1)
+	s.requireHealed()
+}
+
+func TestTakeoverFlagsTheDayOfAnOfflineImport(t *testing.T) {
+	for name, importTime := range map[string]time.Duration{"in the window": 3 * oneDay, "before it": 40 * oneDay} {
+		t.Run(name, func(t *testing.T) {
+			s := newSyncedLaneStore(t)
+			s.reportUntil(importTime, s.a, s.b)
+			s.syncAsNewProcess()
+			s.importHistory(s.sendHeartbeats, newSales("handheld", 12, oneDay+15*time.Hour)...)
+			s.reportUntil(importTime+2*time.Hour, s.a, s.b)
+			s.sendHeartbeats()
+			s.takeOverAt(importTime + oneDay)
+			if !s.isFlagged(1) || s.isFlagged(2) {
+				t.Errorf("isFlagged is %t for day 1 and %t for day 2, expected only day 1", s.isFlagged(1), s.isFlagged(2))
+			}
+		})
+	}
+}
+
+func TestHistoryWaitsForTheOutboxOfEachReportingLane(t *testing.T) {
+	s, history := newSyncedLaneStore(t), newSales("handheld", 1, 15*time.Hour)
+	_, _ = s.Ingest(encodeLines(t, history), true)
+	s.sendThrough(s.a)
+	s.importHistory(func() { s.reportUntil(oneDay+11*time.Hour, s.a) }, history...)
+}
+
+func TestImportOfTheLanesOwnJournalLeavesTakeoversExact(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.sendForCodes(true, s.a.lines...)
+	s.sendHeartbeats()
+	s.takeOverAt(2 * oneDay)
+	s.requireHealed()
+}
+
+func TestLanesDoNotVerifyAnImport(t *testing.T) {
+	s, imported := newSyncedLaneStore(t), newSales("handheld", 12, 15*time.Hour)
+	_, err := s.MarkUnverified([]cell.Day{getTestDay(0)})
+	s.requireNoError(err)
+	s.syncAsNewProcess()
+	s.sendForCodes(true, imported...)
+	s.reportUntil(2*oneDay+7*time.Hour, s.a, s.b)
+	s.requireUnverifiedDays("0..0")
+	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines, imported), 0, 0)
+	s.requireUnverifiedDays("")
+}
+
+func TestResubmissionIsASourceOutsideTheLanes(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.sendThrough(s.a, newSale(s.b.lines[0].ID, oneDay+10*time.Hour, 700))
+	_, err := s.Resubmit(ResubmitOptions{IDSuffix: "-again"})
+	s.requireNoError(err)
+	if days := s.engine.listOutsideDays(); !slices.Equal(days, daySet{{First: getTestDay(1), Last: getTestDay(1)}}) {
+		t.Errorf("the days with an outside source are %v, expected day 1", days)
+	}
+}
