@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	maxFutureTime = 24 * time.Hour
 	// maxMagnitude leaves room for the daily views, which repeat an amount up to twice.
 	maxMagnitude = cell.MaxStoreMagnitude / 4
 	// magnitudeShare is the inverse of the share of the remaining magnitude that one transaction may use, so that a few
@@ -55,14 +54,6 @@ type batch struct {
 	isDone         bool
 }
 
-// arrival is the circumstances in which a transaction is recorded.
-type arrival struct {
-	clockReading
-	isHistory, isFromLane bool
-	// windowStart begins the correction window. While clocks disagree, it is by the earliest of them.
-	windowStart time.Time
-}
-
 // ingestBatches records each batch and fills in its report.
 func (e *engine) ingestBatches(group []*batch) error {
 	if e.buffer.GetPendingCount() >= maxPendingCount || e.log.GetEnd()-e.state.Log.Start > maxLogBytes {
@@ -97,11 +88,7 @@ func (e *engine) ingestBatches(group []*batch) error {
 
 // ingestBatch records member and the voids that waited for it, and returns the ids for UpdateLinks.
 func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []string, err error) {
-	windowEnd := reading.getEarliest()
-	if member.lane != nil {
-		windowEnd = minTime(windowEnd, member.lane.claimTime)
-	}
-	arrived := &arrival{reading, member.isHistory || member.isReplay, member.lane != nil, windowEnd.Add(-e.getWindow())}
+	arrived := e.newArrival(member, reading)
 	report := IngestReport{Rejected: []Rejection{}}
 	if member.preparer != e.refreshPreparer() {
 		member.prepared = nil
@@ -112,7 +99,10 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 	queue := slices.Clip(member.lines)
 	for index := 0; index < len(queue); index++ {
 		line := &queue[index]
-		if member.isReplay && e.isObsolete(line) {
+		if member.lane != nil {
+			e.applyConfirmation(arrived, member, line)
+		}
+		if e.isObsolete(member, line, arrived) {
 			member.countDuplicate(&report, line)
 			continue
 		}
@@ -132,13 +122,15 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			continue
 		case isRejected:
 			rejected.Line, rejected.ID = line.Number, line.ID+member.idSuffixes[line.Number]
-			// Lanes are not ordered among each other, and a void that only waits needs nothing more from its till.
-			if rejected.lacksOriginal && member.lane != nil {
+			switch isNew := e.saveRejection(line, rejected, arrived, resubmitted); {
+			case !isNew:
+				member.countDuplicate(&report, line)
+			case rejected.lacksOriginal && member.lane != nil:
+				// Lanes are not ordered among each other, and a void that only waits needs nothing more from its till.
 				report.Accepted++
-			} else {
+			default:
 				report.Rejected = append(report.Rejected, *rejected)
 			}
-			e.saveRejection(line, rejected, arrived, resubmitted)
 			continue
 		case err != nil:
 			return nil, err
@@ -209,6 +201,10 @@ func (e *engine) ingestLine(
 		transaction = e.shoppers.hashTransaction(transaction)
 	}
 	if existing, err := e.findRepeated(&transaction, idSuffix); existing != nil || err != nil {
+		// The correction of a misdated line can take its id before a copy of that line arrives.
+		if misdated := arrived.checkWindow(line.Time); misdated != nil && arrived.hasConfirmation() && isRejection(err) {
+			return nil, misdated
+		}
 		return existing, err
 	}
 	e.fillRecord(added, &transaction, prepared.lines, arrived.now)
@@ -301,35 +297,6 @@ func (e *engine) fillRecord(r *link.Record, transaction *pos.Transaction, resolv
 	}
 	r.Day, r.Slot = e.store.Calendar.GetSlot(transaction.Time)
 	r.Lines = appendResolvedLines(append(r.Lines, resolved...), e.index, transaction.Items[len(resolved):])
-}
-
-// checkTime applies the store's dates and the correction window. While clocks disagree, a time that suits any passes.
-func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arrival) *Rejection {
-	switch opened, closed := e.store.Opened, e.store.Closed; {
-	case instant.Sub(arrived.getLatest()) > maxFutureTime:
-		return newRejection(CodeFutureTime, "time %s is more than 24 hours after the gateway's clock, %s",
-			instant.Format(time.RFC3339), arrived.now.UTC().Format(time.RFC3339))
-	case instant.Before(arrived.windowStart) && !arrived.isHistory:
-		return newRejection(CodeTooOld,
-			"time %s is before the correction window, which starts at %s (correction_window_days=%d)",
-			instant.Format(time.RFC3339), arrived.windowStart.UTC().Format(time.RFC3339), e.catalog.CorrectionWindowDays)
-	case opened != nil && added.Day < *opened:
-		return newRejection(CodeStoreClosed, `business date %s is before the store's "opened", %s`, added.Day, *opened)
-	case closed != nil && added.Day > *closed:
-		return newRejection(CodeStoreClosed, `business date %s is after the store's "closed", %s`, added.Day, *closed)
-	case e.isRawDataDeleted(added.Day, added.Time):
-		rejected := newRejection(CodeTooOld,
-			"the raw data of %s has been released and deleted, so a repeated transaction could not be recognized", added.Day)
-		rejected.isDeletedHistory = arrived.isHistory
-		return rejected
-	}
-	return nil
-}
-
-// isRawDataDeleted reports whether retention can have deleted a transaction of day that is dated unixTime.
-func (e *engine) isRawDataDeleted(day cell.Day, unixTime int64) bool {
-	_, isDayDeleted := e.state.Deleted[day]
-	return isDayDeleted && unixTime <= e.state.DeletedThrough || e.cells.IsExpired(day)
 }
 
 // appendRecord applies a new record and adds it to the log and the index.

@@ -22,8 +22,9 @@ type laneState struct {
 	// LossTime is when this disk last learned that it may lack transactions, in Unix seconds, or 0.
 	LossTime int64 `json:"loss_time,omitempty"`
 	// SettledDays were covered, exact and too old to change in the adopted version. Their replay is no new information.
-	SettledDays daySet    `json:"settled_days,omitempty"`
-	Edits       laneEdits `json:"edits,omitzero"`
+	SettledDays daySet     `json:"settled_days,omitempty"`
+	Edits       laneEdits  `json:"edits,omitzero"`
+	Judged      judgedTime `json:"judged,omitzero"`
 	// MarkVersion is the first version with every mark of a source outside the lanes.
 	MarkVersion uint64 `json:"mark_version,omitempty"`
 	// Inherited has the doubts that the outboxes have from other gateways, until this one has claimed an epoch.
@@ -128,6 +129,7 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 	lanes, adopted := &e.state.Lanes, newSummaryBuilder(a.base)
 	e.discardLaneClaims()
 	e.adoptLaneEdits(a.base, adopted.gaps[wire.Gap_MISSING_LANE])
+	e.adoptVerdicts(&adopted)
 	if a.base.Epoch != 0 {
 		lanes.AdoptedEpoch, lanes.AdoptedVersion = a.base.Epoch, a.base.Version
 		lanes.Inherited = slices.DeleteFunc(lanes.Inherited, lanes.hasAdopted)

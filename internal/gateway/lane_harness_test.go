@@ -18,6 +18,8 @@ type testOutbox struct {
 	lines      []simulate.Transaction
 	since      time.Duration
 	doubts     string
+	// confirmations is aligned with lines in the outbox of a relay, and otherwise empty.
+	confirmations []lane.Confirmation
 }
 
 // laneStore is a testStore with the lanes "a" and "b".
@@ -48,6 +50,9 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 		header.First, header.IsRestart = report.Lane.NextSequence, false
 	}
 	header.Doubts = o.doubts
+	if len(o.confirmations) > 0 {
+		header.Confirmations, header.CopyCount = o.confirmations[header.First:], 2
+	}
 	report, err = s.IngestLane(header, encodeLines(s.t, o.lines[header.First:]))
 	if err != nil || report.IsOutOfSequence {
 		s.t.Fatalf("IngestLane(%+v) = %+v, %v", header, report, err)

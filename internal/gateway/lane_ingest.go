@@ -15,7 +15,6 @@ import (
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/refusal"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 // A loss flags one correction window. A lost void can reverse a return of the window before it, whose sale is another
@@ -162,15 +161,4 @@ func (c *laneCursors) applyRecord(payload []byte) error {
 	err := json.Unmarshal(payload[1:], &changed)
 	c.mergeCursors(changed)
 	return err
-}
-
-// isObsolete reports whether line, of a replay, counts as a duplicate because it is too old to be looked up. In a day
-// that lacks a lane it may be new, so there it is rejected instead.
-func (e *engine) isObsolete(line *pos.Line) bool {
-	if line.Time.IsZero() {
-		return false
-	}
-	day := e.getDay(line.Time.Unix())
-	return day < e.state.Lanes.ReplayStart ||
-		e.isRawDataDeleted(day, line.Time.Unix()) && !e.builder.gaps[wire.Gap_MISSING_LANE].contains(day)
 }

@@ -17,6 +17,8 @@ type RejectedEntry struct {
 	// OtherDay, if not 0, is the day of arrival, or the date by another clock than the gateway's. It is a gap too.
 	OtherDay   cell.Day  `json:"other_day,omitzero"`
 	RejectedAt time.Time `json:"rejected_at"`
+	// ConfirmedAt is when a relay confirmed a malformed or misdated line that another gateway may have rejected before.
+	ConfirmedAt time.Time `json:"confirmed_at,omitzero"`
 	// HidesNoAmount marks an entry whose days are no gaps.
 	HidesNoAmount bool `json:"hides_no_amount,omitempty"`
 	// IsMalformedVoid marks a malformed line whose type is "void", and which has an ID or a recorded original.

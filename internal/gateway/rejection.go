@@ -33,6 +33,8 @@ type Rejection struct {
 
 	// isDeletedHistory marks history of a day whose raw data is gone, and lacksOriginal a void of an unknown id.
 	isDeletedHistory, lacksOriginal bool
+	// isMisdated marks a time outside the correction window.
+	isMisdated bool
 	// originalDay is the day of the transaction that a rejected void may mean, or 0.
 	originalDay cell.Day
 	// voidedID names the transaction to which the void of a conflict was applied. originalDay is then that void's day.
@@ -52,7 +54,28 @@ func newRejection(code, format string, arguments ...any) *Rejection {
 
 // saveRejection adds a rejected line to the rejected list. The date that a rejected line states may be wrong, so the
 // day of its arrival is a gap too, unless it is history. resubmitted is the entry that the line comes from, or nil.
-func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arrival, resubmitted *RejectedEntry) {
+// isNew is false for a relay's line that has had its verdict.
+func (e *engine) saveRejection(
+	line *pos.Line, rejected *Rejection, arrived *arrival, resubmitted *RejectedEntry,
+) (isNew bool) {
+	if !rejected.lacksOriginal && e.wasDelivered(arrived) {
+		return false
+	}
+	entry := e.buildEntry(line, rejected, arrived)
+	switch {
+	case resubmitted != nil:
+		e.rejected.updateEntry(*resubmitted, entry, e.catalog.CorrectionWindowDays)
+	case rejected.isDeletedHistory:
+		e.rejected.addResentID(e.getDay(line.Time.Unix()), line.ID, e.state.Deleted[e.getDay(line.Time.Unix())].IDSum)
+	case e.wasResolved(&entry):
+		return false
+	default:
+		e.rejected.addEntry(entry, e.catalog.CorrectionWindowDays)
+	}
+	return true
+}
+
+func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arrival) RejectedEntry {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
 	entry.HidesNoAmount = rejected.lacksOriginal
 	entry.OriginalID = getUnknownOriginalID(line, rejected)
@@ -63,17 +86,18 @@ func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arr
 		entry.VoidedID = line.OriginalID
 	}
 	entry.IsMalformedVoid = line.Err != nil && line.Type == pos.Void && (entry.ID != "" || rejected.originalDay != 0)
-	today := e.getDay(arrived.now.Unix())
+	clock := arrived.getVerdictClock()
+	today := e.getDay(clock.now.Unix())
 	switch {
 	case rejected.originalDay != 0 && line.Time.IsZero():
 		entry.Day, entry.OtherDay = today, rejected.originalDay
 	case rejected.originalDay != 0:
 		entry.Day, entry.OtherDay = e.getDay(line.Time.Unix()), rejected.originalDay
 	case line.Time.IsZero():
-		entry.Day, entry.OtherDay = today, e.getDay(arrived.getLatest().Unix())
-	case line.Time.Sub(arrived.now) > maxFutureTime: // Either the till's clock or the gateway's is wrong.
+		entry.Day, entry.OtherDay = today, e.getDay(clock.getLatest().Unix())
+	case line.Time.Sub(clock.now) > maxFutureTime: // Either the till's clock or the gateway's is wrong.
 		entry.Day, entry.OtherDay = today, e.getDay(line.Time.Unix())
-	case arrived.isHistory:
+	case arrived.mayBeOfAnyAge():
 		entry.Day = e.getDay(line.Time.Unix())
 	default:
 		entry.Day, entry.OtherDay = e.getDay(line.Time.Unix()), today
@@ -81,18 +105,13 @@ func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arr
 	if entry.OtherDay == entry.Day {
 		entry.OtherDay = 0
 	}
-	if resubmitted != nil {
-		e.rejected.updateEntry(*resubmitted, entry, e.catalog.CorrectionWindowDays)
-		return
-	}
-	if rejected.isDeletedHistory {
-		e.rejected.addResentID(entry.Day, line.ID, e.state.Deleted[entry.Day].IDSum)
-		return
-	}
 	if line.Err == nil {
 		entry.Transaction = new(e.shoppers.hashTransaction(line.Transaction))
 	}
-	e.rejected.addEntry(entry, e.catalog.CorrectionWindowDays)
+	if arrived.mayBeRepeated && (line.Err != nil || rejected.isMisdated) { // Any other verdict depends on the order.
+		entry.ConfirmedAt = time.Unix(arrived.confirmation.Time, 0).UTC()
+	}
+	return entry
 }
 
 // flushRejections prepares the changes of the rejected list for the next commit, and updates its gaps.

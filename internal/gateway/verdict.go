@@ -1,0 +1,180 @@
+package gateway
+
+// A lane can deliver a line late, through a peer, and to several gateways. Each delivery must give it the same verdict,
+// or a line that was rejected and corrected would count twice. So the line is judged, and its rejection is dated, by
+// the time and the correction window of its confirmation.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/lane"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+const maxFutureTime = 24 * time.Hour
+
+// arrival is the circumstances in which a transaction is recorded.
+type arrival struct {
+	clockReading
+	isHistory, isFromLane bool
+	// windowEnd ends the correction window of a line without a confirmation. While clocks disagree, it is the earliest.
+	windowEnd  time.Time
+	windowDays int
+	// confirmation is that of the current line, with the id of its origin. Its Time is 0 if that is not known.
+	confirmation lane.Confirmation
+	// isCopy is set if another lane has confirmed the line. mayBeRepeated is set if a relay sends it in a replay or as a
+	// copy. Only a relay's claims show which lines it has delivered: a till can confirm a line during its sign-off.
+	isCopy, mayBeRepeated bool
+}
+
+// judgedTime is the time of which the writer of the adopted version had every line that the lanes confirmed.
+type judgedTime struct {
+	// Days is limited by Through, in Unix seconds.
+	Days    daySet `json:"days,omitempty"`
+	Through int64  `json:"through,omitempty"`
+	// RejectedDays still lacked a rejected transaction in that version.
+	RejectedDays daySet `json:"rejected_days,omitempty"`
+}
+
+func (e *engine) newArrival(member *batch, reading clockReading) *arrival {
+	arrived := &arrival{
+		clockReading: reading, isHistory: member.isHistory || member.isReplay, isFromLane: member.lane != nil,
+		windowEnd: reading.getEarliest(), windowDays: e.catalog.CorrectionWindowDays,
+	}
+	if member.lane != nil {
+		arrived.windowEnd = minTime(arrived.windowEnd, member.lane.claimTime)
+	}
+	return arrived
+}
+
+// applyConfirmation makes arrived describe line, of the lane's batch member.
+func (e *engine) applyConfirmation(arrived *arrival, member *batch, line *pos.Line) {
+	header := &member.lane.header
+	if len(header.Confirmations) == 0 {
+		return
+	}
+	index, _ := slices.BinarySearchFunc(member.lines, line.Number, func(other pos.Line, number int) int {
+		return cmp.Compare(other.Number, number)
+	})
+	confirmation := header.Confirmations[index]
+	confirmation.Origin = cmp.Or(confirmation.Origin, header.Lane)
+	confirmation.WindowDays = cmp.Or(confirmation.WindowDays, e.catalog.CorrectionWindowDays)
+	arrived.confirmation, arrived.isCopy = confirmation, confirmation.Origin != header.Lane
+	arrived.mayBeRepeated = confirmation.Time != 0 && header.CopyCount != 0 && (member.isReplay || arrived.isCopy)
+}
+
+func (a *arrival) hasConfirmation() bool { return a.confirmation.Time != 0 }
+
+// getVerdictClock returns the clocks by which the line is judged. No confirmation is later than its delivery.
+func (a *arrival) getVerdictClock() clockReading {
+	if !a.hasConfirmation() {
+		return a.clockReading
+	}
+	confirmedAt := minTime(time.Unix(a.confirmation.Time, 0), a.getLatest())
+	return clockReading{confirmedAt, confirmedAt, confirmedAt}
+}
+
+// mayBeOfAnyAge reports whether the line is exempt from the correction window, and its arrival says nothing of its day.
+func (a *arrival) mayBeOfAnyAge() bool { return a.isHistory && !a.hasConfirmation() }
+
+// checkWindow rejects a transaction at instant that is too late or too early. While clocks disagree, any may suit it.
+func (a *arrival) checkWindow(instant time.Time) *Rejection {
+	clock, windowEnd, windowDays := a.getVerdictClock(), a.windowEnd, a.windowDays
+	if a.hasConfirmation() {
+		windowEnd, windowDays = clock.getEarliest(), a.confirmation.WindowDays
+	}
+	var rejected *Rejection
+	switch windowStart := windowEnd.Add(-time.Duration(windowDays) * 24 * time.Hour); {
+	case instant.Sub(clock.getLatest()) > maxFutureTime:
+		rejected = newRejection(CodeFutureTime, "time %s is more than 24 hours after the gateway's clock, %s",
+			instant.Format(time.RFC3339), clock.now.UTC().Format(time.RFC3339))
+	case instant.Before(windowStart) && !a.mayBeOfAnyAge():
+		rejected = newRejection(CodeTooOld,
+			"time %s is before the correction window, which starts at %s (correction_window_days=%d)",
+			instant.Format(time.RFC3339), windowStart.UTC().Format(time.RFC3339), windowDays)
+	default:
+		return nil
+	}
+	rejected.isMisdated = true
+	return rejected
+}
+
+// checkTime applies the correction window and the store's dates.
+func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arrival) *Rejection {
+	if rejected := arrived.checkWindow(instant); rejected != nil {
+		return rejected
+	}
+	switch opened, closed := e.store.Opened, e.store.Closed; {
+	case opened != nil && added.Day < *opened:
+		return newRejection(CodeStoreClosed, `business date %s is before the store's "opened", %s`, added.Day, *opened)
+	case closed != nil && added.Day > *closed:
+		return newRejection(CodeStoreClosed, `business date %s is after the store's "closed", %s`, added.Day, *closed)
+	case e.isRawDataDeleted(added.Day, added.Time):
+		rejected := newRejection(CodeTooOld,
+			"the raw data of %s has been released and deleted, so a repeated transaction could not be recognized", added.Day)
+		rejected.isDeletedHistory = arrived.isHistory
+		return rejected
+	}
+	return nil
+}
+
+// isRawDataDeleted reports whether retention can have deleted a transaction of day that is dated unixTime.
+func (e *engine) isRawDataDeleted(day cell.Day, unixTime int64) bool {
+	_, isDayDeleted := e.state.Deleted[day]
+	return isDayDeleted && unixTime <= e.state.DeletedThrough || e.cells.IsExpired(day)
+}
+
+// isObsolete reports whether line, of a replay or a copy, counts as a duplicate because it is too old to be looked up.
+// In a day that lacks a lane it may be new, so there it is rejected instead.
+func (e *engine) isObsolete(member *batch, line *pos.Line, arrived *arrival) bool {
+	switch {
+	case !member.isReplay && !arrived.isCopy:
+		return false
+	case arrived.hasConfirmation() && (line.Time.IsZero() || arrived.checkWindow(line.Time) != nil):
+		return e.getDay(arrived.confirmation.Time) < e.state.Lanes.ReplayStart
+	case line.Time.IsZero():
+		return false
+	}
+	day := e.getDay(line.Time.Unix())
+	return day < e.state.Lanes.ReplayStart || member.isReplay &&
+		e.isRawDataDeleted(day, line.Time.Unix()) && !e.builder.gaps[wire.Gap_MISSING_LANE].contains(day)
+}
+
+// wasDelivered reports whether this disk has had the line of arrived from the relay that confirmed it.
+func (e *engine) wasDelivered(arrived *arrival) bool {
+	second := time.Unix(arrived.confirmation.Time, 0)
+	return arrived.mayBeRepeated &&
+		e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
+}
+
+// wasResolved reports whether the writer of the adopted version had the rejection of entry, and no longer a gap for it.
+// A resubmission is no resolution, since this disk lacks it.
+func (e *engine) wasResolved(entry *RejectedEntry) bool {
+	judged, confirmedAt := &e.state.Lanes.Judged, entry.ConfirmedAt.Unix()
+	if entry.ConfirmedAt.IsZero() || confirmedAt >= judged.Through || !judged.Days.contains(e.getDay(confirmedAt)) {
+		return false
+	}
+	var days daySet
+	entry.addDaysTo(&days)
+	return len(days.intersect(judged.RejectedDays)) == 0 &&
+		(entry.Transaction == nil || !e.hasOutsideSource(e.getDay(entry.Transaction.Time.Unix())))
+}
+
+// adoptVerdicts takes over what the writer of adopted has judged. A replay may have preceded the adoption.
+func (e *engine) adoptVerdicts(adopted *summaryBuilder) {
+	judged := judgedTime{}
+	if days := e.selectLaneDays(e.getReplayStart(), e.getDay(adopted.releasedThrough)); len(days) > 0 {
+		days.remove(0, e.getDay(cmp.Or(adopted.recordingSince, adopted.releasedThrough))-1)
+		days.removeAll(slices.Concat(adopted.gaps[wire.Gap_MISSING_LANE], adopted.gaps[wire.Gap_CLEARED]))
+		judged = judgedTime{days, adopted.releasedThrough, adopted.gaps[wire.Gap_REJECTED_TRANSACTIONS]}
+	}
+	e.state.Lanes.Judged = judged
+	if len(e.rejected.removeEntries(e.wasResolved)) > 0 {
+		e.rejected.needsSnapshot = true
+	}
+}
