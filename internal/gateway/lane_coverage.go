@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -82,6 +83,7 @@ func (e *engine) refreshLaneCoverage() {
 	if len(e.store.Lanes) == 0 || e.builder.recordingSince == 0 {
 		return
 	}
+	e.uncoverPendingDays()
 	days := e.selectLaneDays(e.getDay(e.builder.recordingSince), e.getDay(through-1))
 	days.removeAll(e.state.Lanes.CoveredDays)
 	for day := range days.iterateDays {
@@ -101,6 +103,29 @@ func (e *engine) refreshLaneCoverage() {
 			}
 		}
 	}
+}
+
+// uncoverPendingDays retracts the coverage of the days of which a lane has input that it has not saved yet.
+func (e *engine) uncoverPendingDays() {
+	lanes := &e.state.Lanes
+	var pendingDays daySet
+	for _, listed := range e.store.Lanes {
+		for _, span := range lanes.Cursors[listed.ID].Pending {
+			pendingDays.addAll(e.listSpanDays(span))
+		}
+	}
+	if len(lanes.CoveredDays.intersect(pendingDays)) > 0 {
+		lanes.CoveredDays, e.needsCheckpoint = lanes.CoveredDays.subtract(pendingDays), true
+	}
+}
+
+// listSpanDays returns the days that span overlaps, up to today.
+func (s *session) listSpanDays(span lane.Span) daySet {
+	last := min(max(span.Through-1, span.Since), s.clock.readTime().getLatest().UnixMilli())
+	if span.Since > last {
+		return nil
+	}
+	return daySet{{First: s.getDay(time.UnixMilli(span.Since).Unix()), Last: s.getDay(time.UnixMilli(last).Unix())}}
 }
 
 // needsLaneEvidence reports whether day is a gap while a lane has not reported it. A store can trade despite a closure.

@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -250,5 +251,18 @@ func TestSignOffOnAnOldDiskIsNoEvidence(t *testing.T) {
 	s.syncAsNewProcess()
 	s.reportUntil(3*oneDay, s.a)
 	s.requireUnverifiedDays("0..1")
+	s.requireHealed()
+}
+
+func TestPendingInputUncoversItsDay(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	pending := lane.Span{Since: testStart.UnixMilli(), Through: testStart.Add(oneDay).UnixMilli()}
+	_, err := s.IngestLane(lane.Header{
+		Lane: "a", Outbox: s.a.id, First: uint64(len(s.a.lines)), Version: lane.Version, Pending: []lane.Span{pending},
+		Since: testStart, Through: testStart.Add(oneDay + 12*time.Hour), IsSignOff: true,
+	}, nil)
+	s.requireNoError(err)
+	s.reportUntil(oneDay+11*time.Hour+30*time.Minute, s.b)
+	s.requireGaps("missing_lane 0..0")
 	s.requireHealed()
 }
