@@ -57,7 +57,8 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 	if err != nil || report.IsOutOfSequence {
 		s.t.Fatalf("IngestLane(%+v) = %+v, %v", header, report, err)
 	}
-	if o.doubts = report.Doubts; o.doubts != header.Doubts {
+	o.doubts = report.Doubts
+	if o.doubts != header.Doubts {
 		s.deliverThrough(o, through)
 	}
 	return report

@@ -117,7 +117,7 @@ func (e *engine) markResubmitted(resubmitted *batch) error {
 			days.add(e.getDay(line.Time.Unix()), e.getDay(line.Time.Unix()))
 		}
 	}
-	if days = days.subtract(e.listOutsideDays()); len(e.store.Lanes) == 0 || len(days) == 0 {
+	if len(e.store.Lanes) == 0 || len(days.subtract(e.listOutsideDays())) == 0 {
 		return nil
 	}
 	e.markOutsideLanes(days)

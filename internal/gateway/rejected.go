@@ -196,61 +196,6 @@ func (l *rejectedList) removeEntries(isSelected func(*RejectedEntry) bool) (days
 	return days
 }
 
-// evictOldest frees an eighth of the list at a time, which keeps a flood of rejections linear. Waiting voids may keep
-// half of it. The original of an evicted one would count, on any day of the window before it, so those days become
-// gaps.
-func (l *rejectedList) evictOldest(windowDays int) {
-	var voidBytes int
-	for index := range l.Entries {
-		if entry := &l.Entries[index]; entry.isWaitingVoid() {
-			voidBytes += entry.getSize()
-		}
-	}
-	var originalDays daySet
-	l.evictEntries(func(entry *RejectedEntry) bool {
-		if l.byteCount <= maxRejectedBytes/8*7 || entry.isWaitingVoid() && voidBytes <= maxRejectedBytes/2 {
-			return false
-		}
-		if entry.isWaitingVoid() {
-			voidBytes -= entry.getSize()
-			originalDays.add(max(entry.Day-cell.Day(windowDays), 0), entry.Day)
-		}
-		return true
-	})
-	l.addLostDays(originalDays)
-}
-
-func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
-	previousCount := len(l.Entries)
-	voidDays := l.listVoidDays()
-	l.addEvictedDays(l.removeEntries(isSelected))
-	voidDays.removeAll(l.listVoidDays())
-	l.addUnverifiedDays(voidDays)
-	l.needsSnapshot = l.needsSnapshot || len(l.Entries) < previousCount
-}
-
-func (l *rejectedList) addEvictedDays(days daySet) {
-	if len(days) == 0 {
-		return
-	}
-	l.EvictedDays.addAll(days)
-	l.EvictedDays.coalesceRanges(maxRangesPerReason)
-	l.needsSnapshot = true
-}
-
-// addLostDays follows the loss of the entries behind the gaps of days. No earlier control totals account for those.
-func (l *rejectedList) addLostDays(days daySet) {
-	l.addEvictedDays(days)
-	l.addUnverifiedDays(days)
-}
-
-// forgetEvictedDays follows control totals that account for the evicted entries of days.
-func (l *rejectedList) forgetEvictedDays(days daySet) {
-	previous := slices.Clone(l.EvictedDays)
-	l.EvictedDays.removeAll(days)
-	l.needsSnapshot = l.needsSnapshot || !slices.Equal(previous, l.EvictedDays)
-}
-
 // clearDays forgets every rejection of days. An entry that has another day outside them stays for that day, and a
 // void keeps waiting for its original.
 func (l *rejectedList) clearDays(days cell.DayRange) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
@@ -31,8 +30,8 @@ type Rejection struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
 
-	// isDeletedHistory marks history of a day whose raw data is gone, and lacksOriginal a void of an unknown id.
-	isDeletedHistory, lacksOriginal bool
+	// isOfDeletedDay marks a transaction of a day whose raw data is gone, and lacksOriginal a void of an unknown id.
+	isOfDeletedDay, lacksOriginal bool
 	// isMisdated marks a time outside the correction window.
 	isMisdated bool
 	// originalDay is the day of the transaction that a rejected void may mean, or 0.
@@ -58,14 +57,14 @@ func newRejection(code, format string, arguments ...any) *Rejection {
 func (e *engine) saveRejection(
 	line *pos.Line, rejected *Rejection, arrived *arrival, resubmitted *RejectedEntry,
 ) (isNew bool) {
-	if !rejected.lacksOriginal && e.wasDelivered(arrived) {
+	if e.wasDelivered(rejected, arrived) {
 		return false
 	}
 	entry := e.buildEntry(line, rejected, arrived)
 	switch {
 	case resubmitted != nil:
 		e.rejected.updateEntry(*resubmitted, entry, e.catalog.CorrectionWindowDays)
-	case rejected.isDeletedHistory:
+	case rejected.isOfDeletedDay && arrived.isHistory:
 		e.rejected.addResentID(e.getDay(line.Time.Unix()), line.ID, e.state.Deleted[e.getDay(line.Time.Unix())].IDSum)
 	case e.wasResolved(&entry):
 		return false
@@ -108,7 +107,7 @@ func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arriva
 	if line.Err == nil {
 		entry.Transaction = new(e.shoppers.hashTransaction(line.Transaction))
 	}
-	if arrived.mayBeRepeated && (line.Err != nil || rejected.isMisdated) { // Any other verdict depends on the order.
+	if arrived.mayBeRepeated() && (line.Err != nil || rejected.isMisdated) { // Any other verdict depends on the order.
 		entry.ConfirmedAt = time.Unix(arrived.confirmation.Time, 0).UTC()
 	}
 	return entry
@@ -135,23 +134,6 @@ func (e *engine) listRejectedDays() {
 	e.rejected.addOriginalDays(&days)
 	days.addAll(e.rejected.listVoidDays())
 	e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
-}
-
-// evictRejections evicts the entries that were rejected before windowStart. One that a slow clock rejected stays while
-// its own day is in the window, so that it can be resubmitted. A void stays while its original can still arrive.
-func (e *engine) evictRejections(windowStart time.Time) {
-	window := cell.DayRange{First: e.getDay(windowStart.Unix()), Last: e.getDay(e.clock.now.Add(maxFutureTime).Unix())}
-	isExpired := func(entry *RejectedEntry) bool {
-		isAwaited := entry.isWaitingVoid() && !entry.Transaction.Time.Add(link.MaxVoidLead).Before(windowStart)
-		return entry.RejectedAt.Before(windowStart) && !window.Contains(entry.OtherDay) && !isAwaited
-	}
-	for index := range e.rejected.Entries {
-		if entry := &e.rejected.Entries[index]; entry.isWaitingVoid() && isExpired(entry) {
-			e.state.Received.add(e.getDay(entry.Transaction.Time.Unix()), dayTotals{EvictedVoidCount: 1})
-			e.needsCheckpoint = true
-		}
-	}
-	e.rejected.evictEntries(isExpired)
 }
 
 // ListRejected returns the rejected list's entries, oldest first.

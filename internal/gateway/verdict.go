@@ -27,9 +27,9 @@ type arrival struct {
 	windowDays int
 	// confirmation is that of the current line, with the id of its origin. Its Time is 0 if that is not known.
 	confirmation lane.Confirmation
-	// isCopy is set if another lane has confirmed the line. mayBeRepeated is set if a relay sends it in a replay or as a
-	// copy. Only a relay's claims show which lines it has delivered: a till can confirm a line during its sign-off.
-	isCopy, mayBeRepeated bool
+	// isFromRelay is set if a relay sends the line with its confirmation. Only a relay's claims show which lines it has
+	// delivered: a till can confirm a line during its sign-off. isCopy is set if another lane has confirmed the line.
+	isFromRelay, isCopy bool
 }
 
 // judgedTime is the time of which the writer of the adopted version had every line that the lanes confirmed.
@@ -65,8 +65,11 @@ func (e *engine) applyConfirmation(arrived *arrival, member *batch, line *pos.Li
 	confirmation.Origin = cmp.Or(confirmation.Origin, header.Lane)
 	confirmation.WindowDays = cmp.Or(confirmation.WindowDays, e.catalog.CorrectionWindowDays)
 	arrived.confirmation, arrived.isCopy = confirmation, confirmation.Origin != header.Lane
-	arrived.mayBeRepeated = confirmation.Time != 0 && header.CopyCount != 0 && (member.isReplay || arrived.isCopy)
+	arrived.isFromRelay = confirmation.Time != 0 && header.CopyCount != 0
 }
+
+// mayBeRepeated reports whether a relay sends the line in a replay or as a copy.
+func (a *arrival) mayBeRepeated() bool { return a.isFromRelay && (a.isHistory || a.isCopy) }
 
 func (a *arrival) hasConfirmation() bool { return a.confirmation.Time != 0 }
 
@@ -117,7 +120,7 @@ func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arriv
 	case e.isRawDataDeleted(added.Day, added.Time):
 		rejected := newRejection(CodeTooOld,
 			"the raw data of %s has been released and deleted, so a repeated transaction could not be recognized", added.Day)
-		rejected.isDeletedHistory = arrived.isHistory
+		rejected.isOfDeletedDay = true
 		return rejected
 	}
 	return nil
@@ -145,10 +148,11 @@ func (e *engine) isObsolete(member *batch, line *pos.Line, arrived *arrival) boo
 		e.isRawDataDeleted(day, line.Time.Unix()) && !e.builder.gaps[wire.Gap_MISSING_LANE].contains(day)
 }
 
-// wasDelivered reports whether this disk has had the line of arrived from the relay that confirmed it.
-func (e *engine) wasDelivered(arrived *arrival) bool {
+// wasDelivered reports whether this disk has had the line of arrived from the relay that confirmed it. A relay
+// can get its own lines back from a damaged peer, and sends those like new ones.
+func (e *engine) wasDelivered(rejected *Rejection, arrived *arrival) bool {
 	second := time.Unix(arrived.confirmation.Time, 0)
-	return arrived.mayBeRepeated &&
+	return !rejected.lacksOriginal && (arrived.mayBeRepeated() || arrived.isFromRelay && rejected.isOfDeletedDay) &&
 		e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
 }
 

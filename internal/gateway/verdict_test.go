@@ -84,9 +84,11 @@ func TestPeersCopiesOfDeletedDaysAreDuplicates(t *testing.T) {
 		s.reportUntil(day*oneDay+9*time.Hour, s.a, s.b)
 		s.syncAsNewProcess()
 	}
-	s.confirmInRelay(s.b, s.a, saleTime, sales...)
-	if report := s.sendThrough(s.b); report.Duplicates != 20 || len(s.engine.state.Deleted) == 0 {
-		t.Errorf("the copies give %+v with %d deleted days, expected 20 duplicates", report, len(s.engine.state.Deleted))
+	for _, o := range []*testOutbox{s.b, s.a} {
+		s.confirmInRelay(o, s.a, saleTime, sales...)
+		if report := s.sendThrough(o); report.Duplicates != 20 || len(s.engine.state.Deleted) == 0 {
+			t.Errorf("the copies give %+v with %d deleted days, expected 20 duplicates", report, len(s.engine.state.Deleted))
+		}
 	}
 	s.requireGaps("")
 }
