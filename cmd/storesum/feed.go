@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/storesum/storesum/internal/feed"
+	"github.com/storesum/storesum/internal/operator/inspect"
 )
 
 func init() {
@@ -35,11 +36,12 @@ func init() {
 		if *postgresURL+*parquetDirectory == "" {
 			return errors.New("pass --postgres URL or --parquet DIRECTORY")
 		}
-		analyst, err := access.OpenAnalyst()
+		reader := &inspect.ChangeReader{Access: access}
+		err := reader.Refresh()
 		if err != nil {
 			return err
 		}
-		defer analyst.Close()
+		defer reader.Close()
 		if *postgresURL != "" {
 			f.Destination, err = feed.NewPostgresDestination(*postgresURL, f.GetTransactionTimeout())
 		} else {
@@ -49,7 +51,7 @@ func init() {
 			return err
 		}
 		defer f.Destination.Close()
-		f.ReadChanges, f.Logger = analyst.ReadChanges, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		f.ReadChanges, f.Logger = reader.ReadChanges, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		return f.Run(command.Context())
 	}
 	rootCommand.AddCommand(command)

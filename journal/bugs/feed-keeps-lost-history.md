@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model).
 
-**Symptom.** By reading, and then in a test: both tiers return to one snapshot, and the gateway reuses the lost versions. A changed day of the new history then "explained" a differing digest, and a day of the old one stayed.
+**Symptom.** By reading, and then on real processes: both tiers return to one snapshot, and the gateway reuses the lost versions. A changed day of the new history then "explained" a differing digest, and a day of the old one stayed.
 
 **Cause.** The feed took a higher epoch in the same block of versions as proof of descent.
 

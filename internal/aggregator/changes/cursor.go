@@ -28,7 +28,7 @@ const (
 type cursor struct {
 	chainID        string
 	dimensionsHash uint64
-	// clock and firstDay are the latest time and the earliest day that any aggregator has used.
+	// clock and firstDay are the latest time and the earliest recorded day that any aggregator has used.
 	clock    int64
 	firstDay cell.Day
 	// nextStore is the id of the store at which the next page starts, so that no store starves.

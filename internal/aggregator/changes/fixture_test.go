@@ -35,6 +35,8 @@ type fixture struct {
 	services   [2]*Service
 	stores     [2]publishedStore
 	today      cell.Day
+	// clockError is added to the time of the services.
+	clockError time.Duration
 	// peerError fails each call to node-1.
 	peerError          error
 	isPeerUnresponsive bool
@@ -45,6 +47,8 @@ type publishedStore struct {
 	writer  uint64 // It also raises the epoch.
 	cells   map[cell.Key]cell.Values
 	gaps    []*wire.Gap
+	// importedDayCount moves the start of its recording before firstDay.
+	importedDayCount cell.Day
 }
 
 type testNode struct {
@@ -93,7 +97,8 @@ func newFixture(t testing.TB, dayCount cell.Day) *fixture {
 		})
 		shards = append(shards, chain.Shard{Replicas: []string{id}})
 		f.services[index] = &Service{
-			Node: testNode{f, id}, Budget: budget.New(4, nil), GetTime: f.getTime, ListChainStatuses: f.listChainStatuses,
+			Node: testNode{f, id}, Budget: budget.New(4, nil), ListChainStatuses: f.listChainStatuses,
+			GetTime: func() time.Time { return f.getTime().Add(f.clockError) },
 		}
 	}
 	var err error
@@ -153,7 +158,7 @@ func (f *fixture) publishCells(code int, changes map[cell.Key]cell.Values) {
 	summary := &wire.Summary{
 		Epoch: 1 + store.writer, Writer: store.writer, Version: store.version,
 		Digest: cell.SumHashes(sortCells(store.cells)), Gaps: slices.Clone(store.gaps),
-		ReleasedThrough: f.getTime().Unix(), RecordingSince: firstDay.Time().Unix(),
+		ReleasedThrough: f.getTime().Unix(), RecordingSince: (firstDay - store.importedDayCount).Time().Unix(),
 	}
 	f.requireNoError(errors.Join(f.db.Stage(&wire.Delta{
 		Store: chain.StoreCode(code), FromVersion: store.version - 1, Summary: summary,

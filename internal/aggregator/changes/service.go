@@ -152,7 +152,6 @@ func (b *pageBuilder) startPage(scope Scope, statuses []*coverage.Status, now ti
 	}
 	b.stores = b.stores[:0]
 	today := cell.GetDay(time.Unix(chainTime.GetLatest(), 0).UTC())
-	b.firstDay = min(b.firstDay, today)
 	var visible model.StoreSet
 	for shard := range b.layout.Shards {
 		for index, code := range b.layout.Shards[shard].Stores {
@@ -175,12 +174,13 @@ func (b *pageBuilder) startPage(scope Scope, statuses []*coverage.Status, now ti
 		b.header.DeletedStores = append(b.header.DeletedStores, id)
 	}
 	slices.Sort(b.header.DeletedStores)
-	firstYear := max(0, catalog.GetWeekStart(b.firstDay)).Time().Year()
+	firstDay := min(b.firstDay, today) // The cursor must not keep the day of a slow clock.
+	firstYear := max(0, catalog.GetWeekStart(firstDay)).Time().Year()
 	if dimensions := b.getDimensions(visible, firstYear, today.Time().Year()+1); dimensions.hash != b.dimensionsHash {
 		b.header.Dimensions, b.dimensionsHash = dimensions.Dimensions, dimensions.hash
 	}
 	b.chainID, b.clock = catalog.ChainID, chainTime.Clock
-	b.request.Revision, b.request.Time, b.request.FirstDay = catalog.Revision, chainTime, b.firstDay
+	b.request.Revision, b.request.Time, b.request.FirstDay = catalog.Revision, chainTime, firstDay
 }
 
 // visitShards calls readShard with b.request set to each run of stores of one shard, in a circle from nextStore, until

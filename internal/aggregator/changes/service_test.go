@@ -146,6 +146,31 @@ func TestUnreachableShardKeepsItsDaysAndDelaysNoOther(t *testing.T) {
 	late.requireConvergence()
 }
 
+func TestUnavailableStoreGetsRowsForDaysBeforeItsFirst(t *testing.T) {
+	f := newFixture(t, 3)
+	c := f.newConsumer()
+	c.requireConvergence()
+	f.isPeerUnresponsive = true
+	for dayIndex := -1; dayIndex > -2*maxSegments; dayIndex-- {
+		f.stores[0].importedDayCount++
+		f.publishCells(0, map[cell.Key]cell.Values{{Day: firstDay + cell.Day(dayIndex), Slot: 9}: buildSale(80)})
+		c.readAllPages()
+		requireEqual(t, "signals", c.days[formatKey("S1", dayIndex)].Signals, []string{model.SignalUnavailable})
+		requireEqual(t, "sales_cents", c.days[formatKey("S1", 0)].SalesCents, 100)
+	}
+	f.isPeerUnresponsive = false
+	c.requireConvergence()
+}
+
+func TestSlowClockLeavesNoEarlierDays(t *testing.T) {
+	f := newFixture(t, 3)
+	c := f.newConsumer()
+	c.hiddenStore, f.clockError = "S1", -365*24*time.Hour
+	c.readAllPages()
+	f.clockError = 0
+	c.requireConvergence()
+}
+
 func TestScopeHidesOtherStores(t *testing.T) {
 	f := newFixture(t, 1)
 	c := f.newConsumer()

@@ -148,12 +148,9 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 	store.IsUnavailable = r.unavailable.Contains(code) || r.layout.Catalog.Stores[code].IsMissing ||
 		r.snapshot.IsDamaged(int(entry.IndexInShard))
 	if store.IsUnavailable {
-		end := min(entry.GetDay(r.Time.GetLatest()), entry.Closed) + 1
-		for day := store.addPlaceholders(max(r.FirstDay, entry.Opened), end); day < end; day++ {
-			placeholder := model.StoreDay{Store: store.ID, Day: day.String()}
-			setCoverage(&placeholder, flagPartial|flagInexact|flagUnavailable)
-			r.appendStoreDay(&placeholder)
-		}
+		first, end := max(r.FirstDay, entry.Opened), min(entry.GetDay(r.Time.GetLatest()), entry.Closed)+1
+		r.appendPlaceholders(store.ID, first, store.addEarlierPlaceholders(first))
+		r.appendPlaceholders(store.ID, store.addPlaceholders(first, end), end)
 		return true, nil
 	}
 	inputs := stateInputs{r.snapshot.GetSummary(int(entry.IndexInShard)), r.conflicts, r.Time, r.FirstDay}
@@ -267,6 +264,15 @@ func (r *shardReader) readStoreDay(code chain.StoreCode, h *history, day cell.Da
 	}
 	r.appendStoreDay(&target)
 	return nil
+}
+
+// appendPlaceholders appends the days from first to end, exclusive, of an unavailable store.
+func (r *shardReader) appendPlaceholders(storeID string, first, end cell.Day) {
+	for day := first; day < end; day++ {
+		placeholder := model.StoreDay{Store: storeID, Day: day.String()}
+		setCoverage(&placeholder, flagPartial|flagInexact|flagUnavailable)
+		r.appendStoreDay(&placeholder)
+	}
 }
 
 func (r *shardReader) appendStoreDay(day *model.StoreDay) {

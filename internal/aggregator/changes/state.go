@@ -180,6 +180,23 @@ func (c *storeCursor) addPlaceholders(first, end cell.Day) cell.Day {
 	return first
 }
 
+// addEarlierPlaceholders records rows of unknown content for the days from first on that precede all of the consumer's,
+// as after another store's import. It returns their end, which is at most first if the consumer has no row.
+func (c *storeCursor) addEarlierPlaceholders(first cell.Day) cell.Day {
+	for index, s := range c.Segments {
+		end := max(s.From, s.State.First)
+		if end >= s.State.End || index+1 < len(c.Segments) && end >= c.Segments[index+1].From {
+			continue // The segment has no row.
+		}
+		if first < end {
+			placeholders := segment{0, storeState{First: first, End: end}}
+			c.setSegments(append([]segment{placeholders, {end, s.State}}, c.Segments[index+1:]...))
+		}
+		return end
+	}
+	return first
+}
+
 // setSegments keeps within maxSegments, which segments exceeds by at most one, by forgetting the last two states.
 func (c *storeCursor) setSegments(segments []segment) {
 	if len(segments) > maxSegments {
