@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -162,10 +164,13 @@ func (p *gatewayProcess) startMember(ctx context.Context) (*standby.Supervisor, 
 			p.bundle.ID, p.config.Catalog.Revision)
 	}
 	epoch, err := gateway.ReadEpoch(p.config)
-	if err != nil {
+	activeUntil, timeError := gateway.ReadActiveUntil(p.config)
+	if err := cmp.Or(err, timeError); err != nil {
 		return nil, fmt.Errorf("open %s: %w", p.options.dataDirectory, err)
 	}
 	p.member = standby.NewMember(epoch, p.config.ManualTime, p.startGateway)
+	p.member.SetActiveUntil(slices.MinFunc([]time.Time{activeUntil, cmp.Or(p.config.ManualTime, time.Now())},
+		time.Time.Compare))
 	p.member.StandbyHandler = server.NewStandbyHandler(server.StandbyConfig{
 		POSToken: p.bundle.POSToken, AdminToken: p.bundle.AdminToken, LocalSuffix: p.bundle.LocalSuffix,
 		Metrics: p.metrics, GetState: p.member.GetState, SetManualClock: p.member.SetManualClock,

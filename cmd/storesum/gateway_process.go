@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -42,6 +44,9 @@ func (p *gatewayProcess) startGateway(ctx context.Context, manualTime time.Time)
 		return nil, err
 	}
 	p.config.Catalog, p.config.ManualTime = content.Catalog, manualTime
+	if p.options.peerURL != "" { // A peer that does not answer may have been active at any time.
+		p.config.PeerActiveUntil = cmp.Or(p.member.GetPeerActiveUntil(), time.UnixMilli(math.MaxInt64))
+	}
 	node, err := gateway.Open(p.config)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", p.options.dataDirectory, err)
@@ -61,6 +66,7 @@ func (p *gatewayProcess) startGateway(ctx context.Context, manualTime time.Time)
 	return &standby.Service{
 		Handler: p.buildHandler(node, link),
 		ReadState: func() standby.State {
+			_ = node.EndSignOffs(p.member.GetPeerActiveUntil()) // CheckReady reports a failed write.
 			epoch, err := node.GetEpoch()
 			isFailing := err != nil || node.CheckReady() != nil
 			return standby.State{

@@ -30,8 +30,9 @@ type Config struct {
 	// Catalog is the result of chain.Catalog.ForStore.
 	Catalog *chain.Catalog
 	// Clock is nil for a manual clock, which starts at ManualTime or at the saved time if that is later.
-	Clock      ClockReader
-	ManualTime time.Time
+	Clock           ClockReader
+	ManualTime      time.Time
+	PeerActiveUntil time.Time // The last time at which the store's other gateway may have been active, or zero.
 	// Rebuild discards the checkpoint, and records the log's transactions again.
 	Rebuild bool
 	// PreviousShopperKey is the bundle's key, if it has one. Only the upgrade of a version 1 directory uses it.
@@ -46,6 +47,7 @@ type session struct {
 	logger             *slog.Logger
 	clock              trustedClock
 	previousShopperKey []byte
+	peerActiveUntil    time.Time
 
 	catalog *chain.Catalog
 	index   *chain.Index
@@ -92,7 +94,7 @@ type Gateway struct {
 func Open(config Config) (*Gateway, error) {
 	g := &Gateway{onVersion: func() {}, session: session{
 		directory: config.Directory, logger: config.Logger, previousShopperKey: config.PreviousShopperKey,
-		clock: trustedClock{reader: config.Clock, now: config.ManualTime},
+		clock: trustedClock{reader: config.Clock, now: config.ManualTime}, peerActiveUntil: config.PeerActiveUntil,
 	}}
 	g.setCatalog(config.Catalog)
 	if err := g.readRunningMark(); err != nil {
@@ -130,6 +132,7 @@ func (g *Gateway) recoverEngine() (err error) {
 	}
 	if err == nil {
 		g.committedLogEnd = g.engine.log.GetEnd()
+		g.engine.endSignOffsAtStart()
 		g.publishVersion()
 	}
 	return err

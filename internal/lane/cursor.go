@@ -110,7 +110,7 @@ func (c Cursor) LimitClaim(now time.Time) Cursor {
 // EndSignOff returns c without the part of its sign-off after end, in Unix milliseconds.
 func (c Cursor) EndSignOff(end int64) Cursor {
 	if c.IsSignedOff {
-		c.Spans = CutSpans(c.Spans, max(end, c.ClaimTime))
+		c.Spans, c.IsSignedOff = CutSpans(c.Spans, max(end, c.ClaimTime)), false
 	}
 	return c
 }

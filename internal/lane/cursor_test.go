@@ -2,6 +2,7 @@ package lane
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -66,5 +67,42 @@ func TestSignOffIsBoundedAndEndsWithTheNextBatch(t *testing.T) {
 	}
 	if through := cursor.Advance(Header{}, 1, now.Add(time.Hour)).GetThrough(); !through.Equal(now.Add(time.Hour)) {
 		t.Errorf("the sign-off ends at %v, expected the time of the next batch", through)
+	}
+}
+
+func TestOnlyASignOffCoversTimeAfterTheGatewaysClock(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	tomorrow := now.Add(24 * time.Hour)
+	for _, header := range []Header{{Version: Version}, {Version: Version, IsSignOff: true}, {}} {
+		header.Outbox, header.Since, header.Through = "x", now, tomorrow
+		cursor := Cursor{}.Advance(header, 0, now).LimitClaim(now)
+		if cursor.Covers(now, tomorrow) != (header.IsSignOff || header.Version == 0) {
+			t.Errorf("%+v gives the cursor %+v", header, cursor)
+		}
+		// The lane returns with a new outbox, so nothing shows that it stayed off.
+		replaced := Header{Version: Version, Outbox: "y", IsRestart: true, Since: tomorrow, Through: tomorrow}
+		cursor = cursor.Advance(replaced, 0, tomorrow)
+		if cursor.Covers(now, now.Add(time.Hour)) {
+			t.Errorf("%+v leaves the cursor %+v after a new outbox", header, cursor)
+		}
+	}
+}
+
+func TestPendingTimeRetractsEarlierClaims(t *testing.T) {
+	start, end := time.UnixMilli(0), time.UnixMilli(100)
+	cursor := Cursor{}.Advance(Header{Outbox: "x", Since: start, Through: end}, 0, end)
+	cursor = cursor.Advance(Header{Outbox: "x", Pending: []Span{{20, 50}}}, 0, end)
+	if !slices.Equal(cursor.Spans, []Span{{0, 20}, {50, 100}}) {
+		t.Errorf("the spans are %v, expected all but 20 to 50", cursor.Spans)
+	}
+}
+
+func TestCursorGoesOnlyToTheOutboxWithItsSecret(t *testing.T) {
+	cursor := Cursor{}.Advance(Header{Outbox: "x", Secret: "own"}, 7, time.Now())
+	for secret, expected := range map[string]Position{"own": {"x", 7}, "other": {HiddenOutbox, 0}, "": {HiddenOutbox, 0}} {
+		header := Header{Outbox: "x", First: 7, Secret: secret}
+		if actual := cursor.BuildReply(header).Lane; actual != expected || cursor.Accepts(header) != (secret == "own") {
+			t.Errorf("secret %q gets %+v, expected %+v; accepted: %t", secret, actual, expected, cursor.Accepts(header))
+		}
 	}
 }

@@ -36,6 +36,8 @@ func TestParseHeaderNamesTheParameterAtFault(t *testing.T) {
 func FuzzHeaderRoundTrip(f *testing.F) {
 	f.Add("lane=a")
 	f.Add(validQuery + validClaim + "&restart=true&copies=1&previous_outbox=w&except=1-2,5-9")
+	f.Add(validQuery + validClaim + "&protocol=2&secret=s&sign_off=true&losses=1-2&pending=3-4&doubts=d" +
+		"&confirmed=1800000000_2_30_~-5_1_30_till_2")
 	f.Fuzz(func(t *testing.T, text string) {
 		query, _ := url.ParseQuery(text)
 		header, err := ParseHeader(query)

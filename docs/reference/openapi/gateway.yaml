@@ -185,6 +185,7 @@ paths:
                   process_id: {type: string, description: Random.}
                   fenced: {type: boolean}
                   failing: {type: boolean, description: The disk fails.}
+                  active_until: {type: string, format: date-time, description: It has not been active since.}
                   time: {type: string, format: date-time, description: Only with a manual clock.}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:

@@ -35,6 +35,8 @@ type machine struct {
 	// isRefusing is a firewall that refuses them.
 	isRefusing atomic.Bool
 	sales      []sale
+	// A change of creationTime makes the next disk a file-level copy.
+	creationTime int64
 }
 
 type sale struct {
@@ -63,11 +65,16 @@ func (m *machine) Call(ctx context.Context, _, _ string, request, response any) 
 
 func (m *machine) startRelay(files map[string][]byte) {
 	m.disk = memfs.New(files)
+	m.disk.SetCreationTime(m.creationTime + 1)
 	m.config.Outbox.Directory = m.disk
 	relay, err := Open(m.config)
 	if err != nil {
 		m.t.Fatal(err)
 	}
+	m.runRelay(relay)
+}
+
+func (m *machine) runRelay(relay *Relay) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- relay.Run(ctx, func(context.Context) error { m.relay.Store(relay); return nil }) }()

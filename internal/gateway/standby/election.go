@@ -32,6 +32,8 @@ type State struct {
 	IsFenced  bool   `json:"fenced"`
 	// IsFailing is set while the gateway's disk fails.
 	IsFailing bool `json:"failing"`
+	// ActiveUntil is no earlier than the last time at which the gateway was active. It is zero if that is unknown.
+	ActiveUntil time.Time `json:"active_until,omitzero"`
 	// Time is zero unless the gateway has a manual clock.
 	Time time.Time `json:"time,omitzero"`
 }

@@ -24,10 +24,11 @@ type Member struct {
 	StandbyHandler http.Handler
 	start          func(ctx context.Context, manualTime time.Time) (*Service, error)
 
-	mutex        sync.Mutex
-	service      *Service
-	state        State
-	isRefreshing bool
+	mutex           sync.Mutex
+	service         *Service
+	state           State
+	peerActiveUntil time.Time
+	isRefreshing    bool
 	// isActivated is set from before a service starts until it stops.
 	isActivated bool
 }
@@ -66,7 +67,32 @@ func (m *Member) refreshState(service *Service) {
 	m.isRefreshing = false
 	if m.service == service {
 		m.state.Epoch, m.state.IsFenced, m.state.IsFailing = current.Epoch, current.IsFenced, current.IsFailing
+		m.state.ActiveUntil = current.Time
 		m.advanceManualClock(current.Time)
+	}
+}
+
+// SetActiveUntil sets State.ActiveUntil of a new member from its disk.
+func (m *Member) SetActiveUntil(instant time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state.ActiveUntil = instant
+}
+
+// GetPeerActiveUntil returns the peer's State.ActiveUntil at the last poll, or zero if that is unknown.
+func (m *Member) GetPeerActiveUntil() time.Time {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peerActiveUntil
+}
+
+// observePeer takes the result of a poll, which is nil if it failed.
+func (m *Member) observePeer(peer *State) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.peerActiveUntil = time.Time{}
+	if peer != nil {
+		m.peerActiveUntil = peer.ActiveUntil
 	}
 }
 

@@ -40,6 +40,7 @@ func (s Supervisor) Run(ctx context.Context) error {
 		if err == nil {
 			_ = s.Member.SetManualClock(peer.Time) // Only a standby with a manual clock needs it.
 		}
+		s.Member.observePeer(peer)
 		if role := election.DecideRole(own, peer, time.Since(lastPollTime)); role != own.Role {
 			s.Logger.Info("changing role", "role", role, "fenced", own.IsFenced, "peer_answers", err == nil)
 			if err := s.Member.SetRole(ctx, role); err != nil {

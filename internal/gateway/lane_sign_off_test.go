@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+)
+
+// newSignedOffStore has lane b signed off for a week, at 11:30 of day 0.
+func newSignedOffStore(t *testing.T) *laneStore {
+	s := newLaneStore(t)
+	s.tradeInBothLanes(10 * time.Hour)
+	s.deliverThrough(s.b, testStart.Add(7*oneDay))
+	s.reportUntil(oneDay+7*time.Hour, s.a)
+	s.requireGaps("")
+	return s
+}
+
+func TestActivationEndsTheSignOffsThatThePeerMayHaveSeenEnd(t *testing.T) {
+	for peerActiveUntil, expected := range map[time.Duration]string{
+		11 * time.Hour: "", 40 * time.Hour: "no_transactions 1..1, missing_lane 1..2",
+	} {
+		s := newSignedOffStore(t)
+		s.config.PeerActiveUntil, s.config.ManualTime = testStart.Add(peerActiveUntil), testStart.Add(2*oneDay+7*time.Hour)
+		s.restart(s.disk.CopyFiles())
+		s.reportUntil(2*oneDay+9*time.Hour, s.a)
+		s.requireGaps(expected)
+		s.reportUntil(2*oneDay+11*time.Hour, s.a, s.b)
+		s.requireGaps("")
+	}
+}
+
+func TestPeerThatWasActiveAtTheSameTimeUncoversSignedOffDays(t *testing.T) {
+	for peerActiveUntil, expected := range map[time.Duration]string{
+		11 * time.Hour: "", 20 * time.Hour: "missing_lane 0..1",
+	} {
+		s := newSignedOffStore(t)
+		s.requireNoError(s.EndSignOffs(testStart.Add(peerActiveUntil)))
+		s.reportUntil(oneDay+9*time.Hour, s.a)
+		s.requireGaps(expected)
+	}
+}

@@ -1,0 +1,8 @@
+# A relay that rebooted on a copy from when it was stopped hid its later sales
+
+- **Found by** the developers, who had listed it as a limit; an independent tester (a model) reproduced it.
+- **Symptom.** Sales with one copy were lost from an exact day: 60,000 of 80,000 cents.
+- **Cause.** Such a start looked like one after the night.
+- **Fix.** A directory that was restored file by file has another creation time. After a reboot, that is a loss from its last saved uptime.
+- **What remains.** A snapshot of the whole disk keeps the creation time. If the relay reached neither its peer nor a gateway since, then every disk and message equals that of a history in which it was switched off. The only rule that flags it also flags each night of a store that switches its machines off.
+- **Test.** `relay.TestNoClaimCoversARefusedOrLostLine`. `relay.TestRebootOnASnapshotOfAStoppedRelayHidesOnlySalesWithOneCopy` shows what remains.
