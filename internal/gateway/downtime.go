@@ -20,24 +20,65 @@ type downtimeState struct {
 	// HasOnlyHistory is set from the first transaction until one arrives that is not history. The log does not tell
 	// the two apart, so a crash before the next checkpoint sets it again, which can only mark one more day.
 	HasOnlyHistory bool `json:"has_only_history,omitempty"`
+	// UntradedDays had a downtime while the store was shut. Each is marked once it has a transaction or is a trading day.
+	UntradedDays daySet `json:"untraded_days,omitempty"`
+	// LackedTillsRetry is set if tills_retry was false at the last commit, and so in any downtime since.
+	LackedTillsRetry bool `json:"lacked_tills_retry,omitempty"`
 }
 
 // markDowntimes marks the days of the downtimes that this process knows. It is idempotent, and precedes each commit,
 // because a commit can replace the saved time from which a restart's downtime follows.
 func (e *engine) markDowntimes() {
-	if e.store.TillsRetry || len(e.state.Activity) == 0 {
+	isCovered := e.store.TillsRetry && !e.state.LackedTillsRetry
+	if e.state.LackedTillsRetry == e.store.TillsRetry {
+		e.state.LackedTillsRetry, e.needsCheckpoint = !e.store.TillsRetry, true
+	}
+	if len(e.state.Activity) == 0 {
 		return
 	}
 	days := slices.Clone(e.failedBatchDays)
 	for _, downtime := range e.clock.listDowntimes() {
-		days.add(e.getDay(downtime.Start), e.getDay(downtime.End))
+		if !isCovered {
+			days.add(e.getDay(downtime.Start), e.getDay(downtime.End))
+		}
 	}
-	days.removeAll(e.state.UnverifiedDays)
-	days.removeAll(e.state.VerifiedDays)
+	days.removeAll(slices.Concat(e.state.UnverifiedDays, e.state.VerifiedDays, e.state.UntradedDays))
 	for day := range days.iterateDays {
-		if !e.hasLanes(day) && (e.store.IsTradingDay(day) || e.state.Activity[day] != nil) {
+		if !e.hasLanes(day) {
+			e.state.UntradedDays.add(day, day)
+			e.needsCheckpoint = true
+		}
+	}
+	if len(days) > 0 {
+		e.markTradedDays()
+	}
+}
+
+// markTradedDays marks each day of a downtime on which the store may have traded.
+func (e *engine) markTradedDays() {
+	for day := range slices.Clone(e.state.UntradedDays).iterateDays {
+		if e.store.IsTradingDay(day) || e.state.Activity[day] != nil {
+			e.state.UntradedDays.remove(day, day)
 			e.state.UnverifiedDays.add(day, day)
 			e.needsCheckpoint = true
+		}
+	}
+}
+
+// addFailedBatches notes that group was not saved. Unless it is sent again, today and the days of its lines lack it.
+func (s *session) addFailedBatches(group []*batch) {
+	if s.store.TillsRetry {
+		return
+	}
+	now := s.clock.readTime().now
+	today := s.getDay(now.Unix())
+	s.failedBatchDays.add(today, today)
+	for _, member := range group {
+		for index := range member.lines {
+			instant := member.lines[index].Time
+			if member.lane == nil && instant.Before(now) && now.Sub(instant) <= s.getWindow() {
+				s.failedBatchDays.add(s.getDay(instant.Unix()), s.getDay(instant.Unix()))
+			}
 		}
 	}
 }

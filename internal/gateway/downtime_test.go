@@ -73,3 +73,43 @@ func TestFailedBatchIsADowntime(t *testing.T) {
 	s.advanceTo(3 * oneDay)
 	s.requireUnverifiedDays("1..1")
 }
+
+func TestFailedBatchMarksTheDaysOfItsLines(t *testing.T) {
+	s := newVerifiedStore(t)
+	s.advanceTo(2*oneDay + time.Hour)
+	s.disk.FailWrites(s.disk.GetWriteCount()+1, math.MaxInt)
+	if _, err := s.Ingest(encodeLines(t, newSales("late", 1, oneDay+15*time.Hour)), false); err == nil {
+		t.Fatal("Ingest succeeded on a failing disk")
+	}
+	s.disk.FailWrites(0, 0)
+	s.editStore(func(store *chain.Store) { store.TillsRetry = true })
+	s.advanceTo(3 * oneDay)
+	s.requireUnverifiedDays("1..2")
+}
+
+func TestTillsRetryInANewBundleCoversNoEarlierDowntime(t *testing.T) {
+	s := newVerifiedStore(t)
+	s.config.Catalog = s.config.Catalog.Clone()
+	s.config.Catalog.Stores[0].TillsRetry = true
+	for _, start := range []time.Duration{2 * oneDay, 5 * oneDay} {
+		s.config.ManualTime = testStart.Add(start)
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		s.advanceTo(start + 2*oneDay)
+		s.requireUnverifiedDays("1..2")
+	}
+}
+
+func TestDowntimeOfAClosureOutlastsRestartsUntilItsFirstSale(t *testing.T) {
+	s := newVerifiedStore(t)
+	s.editStore(func(store *chain.Store) {
+		store.Closures = []cell.DayRange{{First: getTestDay(2), Last: getTestDay(2)}}
+	})
+	s.config.ManualTime = testStart.Add(3*oneDay + 7*time.Hour)
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	s.tradeDays(3, 4)
+	s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+	s.requireUnverifiedDays("1..1 3..3")
+	s.send(newSales("late", 20, 2*oneDay+10*time.Hour)...)
+	s.advanceTo(6 * oneDay)
+	s.requireUnverifiedDays("1..3")
+}

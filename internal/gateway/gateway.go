@@ -309,8 +309,7 @@ func (g *Gateway) commitQueue(own *batch) (hasBacklog bool) {
 		}
 	}
 	if err != nil {
-		today := g.getDay(g.clock.readTime().now.Unix())
-		g.failedBatchDays.add(today, today)
+		g.addFailedBatches(group)
 	}
 	for _, member := range group {
 		member.err, member.isDone = err, true

@@ -139,6 +139,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		default:
 			report.Accepted++
 			e.discardOutdatedEvidence(member, saved.Day)
+			e.reportEvictedVoid(saved, reading.now)
 			if !member.isHistory {
 				e.markFirstLiveDay(saved.Day)
 			}

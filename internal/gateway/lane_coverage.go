@@ -3,6 +3,7 @@ package gateway
 // What the lanes' cursors show about days. See docs/integrators/lanes.md.
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,9 @@ type laneState struct {
 	SettledDays daySet     `json:"settled_days,omitempty"`
 	Edits       laneEdits  `json:"edits,omitzero"`
 	Judged      judgedTime `json:"judged,omitzero"`
+	// ClearedThrough has, for each day that was cleared before its end, the time that was released by then, in Unix
+	// seconds. The lanes must report the rest of that day.
+	ClearedThrough map[cell.Day]int64 `json:"cleared_through,omitempty"`
 	// MarkVersion is the first version with every mark of a source outside the lanes.
 	MarkVersion uint64 `json:"mark_version,omitempty"`
 	// Inherited has the doubts that the outboxes have from other gateways, until this one has claimed an epoch.
@@ -51,11 +55,16 @@ func (s *session) hasLanes(day cell.Day) bool {
 
 // isCoveredUntil reports whether day has lanes, and each has reported its time before limit, in Unix seconds.
 func (e *engine) isCoveredUntil(day cell.Day, limit int64) bool {
+	return e.isCoveredBetween(day, 0, limit)
+}
+
+// isCoveredBetween is isCoveredUntil for the time of day from since on.
+func (e *engine) isCoveredBetween(day cell.Day, since, limit int64) bool {
 	if !e.hasLanes(day) || day < e.state.Lanes.ReplayStart {
 		return false
 	}
 	start, end := e.store.Calendar.GetDayBounds(day)
-	start, end = minTime(start, time.Unix(limit, 0)), minTime(end, time.Unix(limit, 0))
+	start, end = time.Unix(min(max(start.Unix(), since), limit), 0), minTime(end, time.Unix(limit, 0))
 	return !slices.ContainsFunc(e.store.Lanes, func(listed chain.Lane) bool {
 		return listed.IsExpected(day) && !e.state.Lanes.Cursors[listed.ID].Covers(start, end)
 	})
@@ -84,6 +93,9 @@ func (e *engine) refreshLaneCoverage() {
 		return
 	}
 	e.uncoverPendingDays()
+	maps.DeleteFunc(e.state.Lanes.ClearedThrough, func(day cell.Day, since int64) bool {
+		return day < e.getDay(through) && (e.state.Lanes.CoveredDays.contains(day) || e.isCoveredBetween(day, since, through))
+	})
 	days := e.selectLaneDays(e.getDay(e.builder.recordingSince), e.getDay(through-1))
 	days.removeAll(e.state.Lanes.CoveredDays)
 	for day := range days.iterateDays {
@@ -130,8 +142,31 @@ func (s *session) listSpanDays(span lane.Span) daySet {
 
 // needsLaneEvidence reports whether day is a gap while a lane has not reported it. A store can trade despite a closure.
 func (e *engine) needsLaneEvidence(day cell.Day) bool {
-	return !e.state.VerifiedDays.contains(day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) &&
+	isCleared, through := e.builder.gaps[wire.Gap_CLEARED].contains(day), e.builder.releasedThrough
+	if since, isPartial := e.state.Lanes.ClearedThrough[day]; isPartial {
+		isCleared = since >= through || e.isCoveredBetween(day, since, through)
+	}
+	return !isCleared && !e.state.VerifiedDays.contains(day) &&
 		(e.store.IsWithinDates(day) || e.state.Activity[day] != nil)
+}
+
+// limitClearing follows the clearing of days at the released time through, in Unix seconds.
+func (e *engine) limitClearing(days daySet, through int64) {
+	lanes, openDay := &e.state.Lanes, e.getDay(through)
+	maps.DeleteFunc(lanes.ClearedThrough, func(day cell.Day, _ int64) bool { return days.contains(day) })
+	for day := range days.intersect(daySet{{First: openDay, Last: openDay + 1}}).iterateDays {
+		e.setClearedThrough(day, through)
+	}
+}
+
+func (e *engine) setClearedThrough(day cell.Day, through int64) {
+	if !e.hasLanes(day) {
+		return
+	}
+	if e.state.Lanes.ClearedThrough == nil {
+		e.state.Lanes.ClearedThrough = map[cell.Day]int64{}
+	}
+	e.state.Lanes.ClearedThrough[day] = through
 }
 
 // discardLaneClaims follows a loss. A lane can confirm a late transaction that is dated within an earlier claim, and
@@ -155,6 +190,10 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 	e.discardLaneClaims()
 	e.adoptLaneEdits(a.base, adopted.gaps[wire.Gap_MISSING_LANE])
 	e.adoptVerdicts(&adopted)
+	e.limitClearing(adopted.gaps[wire.Gap_CLEARED], adopted.releasedThrough)
+	for day := range adopted.gaps[wire.Gap_CLEARED].intersect(adopted.gaps[wire.Gap_MISSING_LANE]).iterateDays {
+		e.setClearedThrough(day, 0) // A lane has gone missing since the clearing, whose time is not known.
+	}
 	if a.base.Epoch != 0 {
 		lanes.AdoptedEpoch, lanes.AdoptedVersion = a.base.Epoch, a.base.Version
 		lanes.Inherited = slices.DeleteFunc(lanes.Inherited, lanes.hasAdopted)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestRemovalOfALaneEndsNoGap(t *testing.T) {
@@ -58,5 +59,28 @@ func TestLanesProveNoDayWithDirectSalesFromBeforeTheirListing(t *testing.T) {
 	s.reportUntil(2*oneDay, s.a, s.b)
 	if !s.isFlagged(0) {
 		t.Error("day 0 is exact without its direct sales")
+	}
+}
+
+func TestClearingCoversOnlyTheReleasedTimeOfItsDay(t *testing.T) {
+	for _, hasTakeover := range []bool{false, true} {
+		s := newSyncedLaneStore(t)
+		s.reportRejection(1)
+		_, err := s.ClearGaps(getTestDay(1), getTestDay(1))
+		s.requireNoError(err)
+		s.reportUntil(oneDay+12*time.Hour+30*time.Minute, s.a, s.b)
+		s.requireGaps("cleared 1..1")
+		if hasTakeover {
+			s.syncAsNewProcess()
+			s.takeOverAt(oneDay + 14*time.Hour)
+		}
+		s.reportUntil(2*oneDay+8*time.Hour, s.a)
+		if !s.engine.builder.gaps[wire.Gap_MISSING_LANE].contains(getTestDay(1)) {
+			t.Fatalf("the gaps are %q, expected a missing lane on day 1", s.formatGaps())
+		}
+		_, err = s.ClearGaps(getTestDay(1), getTestDay(1))
+		s.requireNoError(err)
+		s.reportUntil(2*oneDay+10*time.Hour, s.a)
+		s.requireGaps("cleared 1..1, missing_lane 2..2")
 	}
 }

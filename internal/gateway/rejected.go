@@ -21,6 +21,10 @@ type rejectedList struct {
 	Entries      []RejectedEntry `json:"entries"`
 	// EvictedDays have entries that are gone unresolved, so only control totals or the operator can end their gap.
 	EvictedDays daySet `json:"evicted_days"`
+	// EvictedRefunds has, by their own days, the evicted returns and voids that would have changed other days.
+	EvictedRefunds map[cell.Day]evictedRefunds `json:"evicted_refunds,omitempty"`
+	// EvictedVoids has, by link.HashID of its original's id, the day of each evicted void that was waiting.
+	EvictedVoids map[uint64]cell.Day `json:"evicted_voids,omitempty"`
 	// ResentIDSums has, for each day whose raw data is deleted, the dayTotals.IDSum of the history refused since.
 	ResentIDSums map[cell.Day]uint64 `json:"resent_id_sums,omitempty"`
 	// UnverifiedDays have had a rejection since their last control total of sales, and UnverifiedRefundDays since that of
@@ -67,7 +71,7 @@ func (l *rejectedList) listEntryDays() (days daySet) {
 // another day's sale, so they do not end these gaps.
 func (l *rejectedList) listVoidDays() (days daySet) {
 	for index := range l.Entries {
-		if entry := &l.Entries[index]; entry.isVoid() || entry.IsMalformedVoid {
+		if entry := &l.Entries[index]; entry.isAnyVoid() {
 			entry.addDaysTo(&days)
 		}
 	}
@@ -213,6 +217,7 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 		}
 	}
 	l.removeEntries(func(entry *RejectedEntry) bool { return days.Contains(entry.Day) && !entry.isWaitingVoid() })
+	l.clearEvictedRefunds(days)
 	l.EvictedDays.remove(days.First, days.Last)
 	maps.DeleteFunc(l.ResentIDSums, func(day cell.Day, _ uint64) bool { return days.Contains(day) })
 	l.needsSnapshot = true

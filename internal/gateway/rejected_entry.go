@@ -66,6 +66,9 @@ func (e *RejectedEntry) isWaitingVoid() bool { return e.isVoid() && e.Code == Co
 
 func (e *RejectedEntry) isVoid() bool { return e.Transaction != nil && e.Transaction.Type == pos.Void }
 
+// isAnyVoid is isVoid, or true for a void that has no Transaction.
+func (e *RejectedEntry) isAnyVoid() bool { return e.isVoid() || e.IsMalformedVoid }
+
 func (e *RejectedEntry) addDaysTo(days *daySet) {
 	if e.HidesNoAmount {
 		return

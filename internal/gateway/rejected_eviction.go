@@ -3,12 +3,24 @@ package gateway
 // The rejected list is bounded in bytes and in time. The gaps of an entry outlast it.
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
 )
+
+// maxEvictedVoidCount bounds rejectedList.EvictedVoids. The earliest are kept, since history precedes the recording.
+const maxEvictedVoidCount = 1 << 14
+
+// evictedRefunds stands for the evicted returns and voids of one day. The control totals of their originals' days do
+// not count them, so all of Days are gaps until those of their own day do.
+type evictedRefunds struct {
+	Days daySet `json:"days"`
+	// HasVoid is set if only a transaction count shows that the day has them all.
+	HasVoid bool `json:"has_void,omitempty"`
+}
 
 // evictRejections evicts the entries that were rejected before windowStart. One that a slow clock rejected stays while
 // its own day is in the window, so that it can be resubmitted. A void stays while its original can still arrive.
@@ -20,8 +32,10 @@ func (e *engine) evictRejections(windowStart time.Time) {
 	}
 	for index := range e.rejected.Entries {
 		if entry := &e.rejected.Entries[index]; entry.isWaitingVoid() && isExpired(entry) {
-			e.state.Received.add(e.getDay(entry.Transaction.Time.Unix()), dayTotals{EvictedVoidCount: 1})
+			void := entry.Transaction
+			e.state.Received.add(e.getDay(void.Time.Unix()), dayTotals{EvictedVoidCount: 1})
 			e.needsCheckpoint = true
+			e.rejected.addEvictedVoid(void.OriginalID, e.getDay(void.Time.Add(link.MaxVoidLead).Unix()))
 		}
 	}
 	e.rejected.evictEntries(isExpired)
@@ -54,7 +68,13 @@ func (l *rejectedList) evictOldest(windowDays int) {
 func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
 	previousCount := len(l.Entries)
 	voidDays := l.listVoidDays()
-	l.addEvictedDays(l.removeEntries(isSelected))
+	l.addEvictedDays(l.removeEntries(func(entry *RejectedEntry) bool {
+		isEvicted := isSelected(entry)
+		if isEvicted {
+			l.addEvictedRefund(entry)
+		}
+		return isEvicted
+	}))
 	voidDays.removeAll(l.listVoidDays())
 	l.addUnverifiedDays(voidDays)
 	l.needsSnapshot = l.needsSnapshot || len(l.Entries) < previousCount
@@ -80,4 +100,63 @@ func (l *rejectedList) forgetEvictedDays(days daySet) {
 	previous := slices.Clone(l.EvictedDays)
 	l.EvictedDays.removeAll(days)
 	l.needsSnapshot = l.needsSnapshot || !slices.Equal(previous, l.EvictedDays)
+}
+
+func (l *rejectedList) addEvictedRefund(entry *RejectedEntry) {
+	if entry.HidesNoAmount || !entry.isAnyVoid() && entry.OriginalDay == 0 {
+		return
+	}
+	refunds := l.EvictedRefunds[entry.Day]
+	entry.addDaysTo(&refunds.Days)
+	refunds.HasVoid = refunds.HasVoid || entry.isAnyVoid()
+	l.EvictedRefunds[entry.Day] = refunds
+}
+
+// forgetEvictedRefunds follows control totals that count the evicted refunds of their days. A count that agrees only
+// with the waiting voids shows that a void is still missing.
+func (e *engine) forgetEvictedRefunds(reconciledDays daySet) {
+	for day, refunds := range e.rejected.EvictedRefunds {
+		count := e.state.ControlTotals[day].TransactionCount
+		hasVoids := count != nil && *count == e.state.Received[day].TransactionCount
+		if reconciledDays.contains(day) && (hasVoids || !refunds.HasVoid) {
+			delete(e.rejected.EvictedRefunds, day)
+			e.rejected.needsSnapshot = true
+		}
+	}
+}
+
+// clearEvictedRefunds accepts the gaps of days. The other days of a cleared day's refunds need their own evidence.
+func (l *rejectedList) clearEvictedRefunds(days cell.DayRange) {
+	for day, refunds := range l.EvictedRefunds {
+		refunds.Days.remove(days.First, days.Last)
+		l.EvictedRefunds[day] = refunds
+		if days.Contains(day) {
+			l.addLostDays(refunds.Days)
+			delete(l.EvictedRefunds, day)
+		}
+	}
+}
+
+func (l *rejectedList) addEvictedVoid(originalID string, day cell.Day) {
+	if len(l.EvictedVoids) < maxEvictedVoidCount {
+		l.EvictedVoids[link.HashID(originalID)] = max(day, l.EvictedVoids[link.HashID(originalID)])
+	}
+}
+
+// reportEvictedVoid lists the void of added, a new record, as rejected if it has waited for added and was evicted.
+func (e *engine) reportEvictedVoid(added *link.Record, now time.Time) {
+	if len(e.rejected.EvictedVoids) == 0 || added.Kind == link.KindVoid {
+		return
+	}
+	voidDay, found := e.rejected.EvictedVoids[link.HashID(added.ID)]
+	if !found || voidDay < added.Day {
+		return
+	}
+	delete(e.rejected.EvictedVoids, link.HashID(added.ID))
+	e.rejected.needsSnapshot = true
+	e.rejected.numberEntry(RejectedEntry{
+		Code: CodeTooOld, Day: voidDay, OtherDay: added.Day, RejectedAt: now.UTC(), IsMalformedVoid: true,
+		VoidedID: added.ID, ReceiptID: added.ID,
+		Message: fmt.Sprintf("a void of %q waited for longer than the correction window; send it again", added.ID),
+	}, e.catalog.CorrectionWindowDays)
 }

@@ -28,7 +28,10 @@ type commitPoint struct {
 
 // loadRejected reads the file name. It holds no saved sale, so a missing or damaged one counts as empty.
 func (s *session) loadRejected(name string) (*rejectedList, error) {
-	list := &rejectedList{ResentIDSums: map[cell.Day]uint64{}}
+	list := &rejectedList{
+		ResentIDSums: map[cell.Day]uint64{}, EvictedRefunds: map[cell.Day]evictedRefunds{},
+		EvictedVoids: map[uint64]cell.Day{},
+	}
 	payload, err := vfs.ReadChecksummed(s.directory, name, rejectedFormat)
 	switch {
 	case err == nil:

@@ -85,7 +85,7 @@ func (l *rejectedList) addOriginalDays(gapDays *daySet) {
 func (l *rejectedList) forgetReconciledOriginals(reconciledDays daySet) {
 	for index := range l.Entries {
 		entry := &l.Entries[index]
-		isReturn := !entry.isVoid() && !entry.IsMalformedVoid && entry.VoidedID == "" && entry.Code != CodeConflict
+		isReturn := !entry.isAnyVoid() && entry.VoidedID == "" && entry.Code != CodeConflict
 		if isReturn && entry.OriginalDay != 0 && reconciledDays.contains(entry.Day) &&
 			(entry.OtherDay == 0 || reconciledDays.contains(entry.OtherDay)) {
 			entry.OriginalID, entry.OriginalDay, entry.RevisedDays, l.needsSnapshot = "", 0, nil, true

@@ -133,6 +133,9 @@ func (e *engine) listRejectedDays() {
 	days.removeAll(e.listReconciledDays())
 	e.rejected.addOriginalDays(&days)
 	days.addAll(e.rejected.listVoidDays())
+	for _, refunds := range e.rejected.EvictedRefunds {
+		days.addAll(refunds.Days)
+	}
 	e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
 }
 

@@ -27,6 +27,7 @@ func (g *Gateway) MarkUnverified(days []cell.Day) (uint64, error) {
 // caveat of the others.
 func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	e.markDowntimes()
+	e.markTradedDays()
 	days := slices.Clone(e.state.UnverifiedDays)
 	days.removeAll(e.state.VerifiedDays)
 	days.removeAll(e.state.Lanes.CoveredDays.subtract(e.listOutsideDays()))

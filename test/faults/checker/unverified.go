@@ -122,6 +122,15 @@ func (m *storeModel) isEmptyClosure(state *storeState, day int) bool {
 	})
 }
 
+// hasRestartSinceDeferral reports whether open is a downtime of day, on which the store was shut, and another downtime
+// precedes state. The gateway must have saved the mark that it deferred.
+func (m *storeModel) hasRestartSinceDeferral(state *storeState, day int, open *cause) bool {
+	return open.Kind == causeDowntime && slices.Contains(m.ShutDays, day) &&
+		slices.ContainsFunc(m.Causes, func(next cause) bool {
+			return next.Kind == causeDowntime && next.StartedAt.After(open.StartedAt) && next.StartedAt.Before(state.firstSeenAt)
+		})
+}
+
 // checkRequiredDays requires that each cause marks its days in state, and that only evidence ends the mark.
 func (m *storeModel) checkRequiredDays(state *storeState) {
 	for day := range m.groupsByDay {
@@ -130,6 +139,9 @@ func (m *storeModel) checkRequiredDays(state *storeState) {
 			continue
 		}
 		m.report.addEvents("required_unverified_days", 1)
+		if m.hasRestartSinceDeferral(state, day, open) {
+			m.report.addEvents("deferred_marks_required_after_a_restart", 1)
+		}
 		if !state.isUnverified(day) {
 			m.addViolation(checkUnverified, "version %d has %s verified, with no control totals since %+v",
 				state.getVersion(), date(day), *open)

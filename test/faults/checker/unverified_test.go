@@ -3,6 +3,7 @@ package checker
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -85,5 +86,23 @@ func TestDowntimeMarksAShutDayOnlyAfterItsFirstTransaction(t *testing.T) {
 		if isRequired := model.findOpenCause(state, day) != nil; isRequired != test.isRequired {
 			t.Errorf("%s: findOpenCause found a cause: %t, expected %t", name, isRequired, test.isRequired)
 		}
+	}
+}
+
+func TestDeferredMarkOfAShutDayIsRequiredAfterARestart(t *testing.T) {
+	const day, lateVersion = firstDay + 1, 5
+	start := time.Unix(1, 0)
+	model := &storeModel{
+		report: NewReport(), store: &catalogStore{},
+		groupsByDay: map[int]lineSet{day: {{batch: &batch{LateRequiredVersion: lateVersion}}}},
+	}
+	model.ShutDays, model.Causes = []int{day}, []cause{
+		{Kind: causeDowntime, StartedAt: start, RequiredDays: newDaySpan(day, day)},
+		{Kind: causeDowntime, StartedAt: start.Add(time.Second), RequiredDays: newDaySpan(day+2, day+2)},
+	}
+	model.checkRequiredDays(&storeState{summary: &wire.Summary{Version: lateVersion}, firstSeenAt: start.Add(time.Hour)})
+	if report := model.report; report.violationCounts[checkUnverified] != 1 ||
+		report.eventCounts["deferred_marks_required_after_a_restart"] != 1 {
+		t.Errorf("the violations are %v and the events %v, expected one of each", report.violationCounts, report.eventCounts)
 	}
 }
