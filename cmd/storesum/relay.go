@@ -146,11 +146,13 @@ func runRelay(ctx context.Context, options relayOptions) (err error) {
 	if options.watch.Directory != "" {
 		options.watch.Options.Catalog, options.watch.Logger = follower.GetCatalog(), config.Logger
 		options.watch.RefreshCatalog = follower.Refresh
+		options.watch.StateDirectory, options.watch.Key = filepath.Join(options.dataDirectory, "watch"), config.Outbox.Key
 		watcher, err := newWatcher(options, node)
 		if err != nil {
 			return fmt.Errorf("--watch-directory: %w", err)
 		}
 		sources = append(sources, watcher.Run)
+		node.SetSourceFlush(watcher.FlushDay)
 	}
 	listener, err := storeBundle.ListenHTTP(options.listenAddress)
 	if err != nil {

@@ -14,8 +14,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
-	"github.com/storesum/storesum/internal/importer/poslog"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
@@ -23,135 +23,278 @@ import (
 type JournalReceipt struct {
 	ID   string
 	Time time.Time
+	// PossibleTimes has its time under each date_order.
+	PossibleTimes []time.Time
+	// Lane and Number identify it under any receipt_scope. Number is empty for a JSON line, whose id no mapping derives.
+	Lane, Number string
 	// Lines has its transactions. Those of a rejected receipt are from EncodeGapLine, and a cancelled one has none.
 	Lines [][]byte
-	// Problem is the reason of a rejection, or empty.
-	Problem string
+	// Totals has the amounts of each transaction, and OriginalIDs the receipts that it voids or returns.
+	Totals      []receipt.PartTotal
+	OriginalIDs []string
+	// RejectionCode is empty unless it is rejected. The rejection's message can quote a shopper id, and is left out.
+	RejectionCode string
+	// IsUndated is set if it has no readable time. Time is then that of the read.
+	IsUndated bool
 	// MayGrow is set if the till can still append rows of this receipt.
 	MayGrow bool
+	// LacksSeconds is set if no time of the file so far has seconds.
+	LacksSeconds bool
+	// Offset and FileLine are those of its first row.
+	Offset             int64
+	FileLine, RowCount int
+
+	records []journalRecord
 }
 
-// Journal is the content so far of a file to which a till may still append.
+// Journal is the next part of a file to which a till may still append.
 type Journal struct {
+	// Receipts has those that are new, have grown, or could still grow at the last read.
 	Receipts []JournalReceipt
-	// HasPartialRecord is set if the file ends inside a row, line or element, which Receipts leaves out.
-	HasPartialRecord bool
+	// Next is the position once those of Receipts that cannot grow are saved.
+	Next JournalPosition
+	// HasMore is set if the file continues. Otherwise HasPartialRecord is set if it ends inside a row, line or element.
+	HasMore, HasPartialRecord bool
+	IsArchive                 bool
 }
 
-// ReadJournal reads content, the file at path, up to its last whole record. Until isFinished is set, the last CSV
-// receipt of each lane may grow. Options.Format and Options.TotalsPath do not apply.
-func ReadJournal(
-	ctx context.Context, path string, content []byte, isFinished bool, now time.Time, options Options,
-) (journal Journal, err error) {
-	shared, err := mapping.NewSettings(options.Catalog, options.Mapping)
+// JournalState says what a till can still add to a CSV file.
+type JournalState int
+
+const (
+	// JournalGrowing lets the last receipt of each lane grow.
+	JournalGrowing JournalState = iota
+	// JournalIdle ends them, unless the file ends inside a row.
+	JournalIdle
+	// JournalClosed also rejects that row.
+	JournalClosed
+)
+
+// JournalRequest holds the parameters of ReadJournal.
+type JournalRequest struct {
+	// Options.Format and Options.TotalsPath do not apply.
+	Options
+	Path     string
+	Position JournalPosition
+	State    JournalState
+	Now      time.Time
+	// StepBytes bounds the new text of one read. The default is 16 MiB.
+	StepBytes int64
+}
+
+// ReadJournal reads the whole records that follow request.Position in input, which is at the start of the file.
+func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (journal Journal, err error) {
+	request.StepBytes = cmp.Or(request.StepBytes, defaultStepBytes)
+	shared, err := mapping.NewSettings(request.Catalog, request.Mapping)
 	if err != nil {
 		return journal, err
 	}
-	s := receipt.NewSource(ctx, shared, path)
-	s.File, s.IsGrowing = bytes.NewReader(content), true
-	text, err := io.ReadAll(s.OpenBytes())
-	if err != nil || len(bytes.TrimSpace(text)) == 0 {
-		return journal, err
-	}
-	format, err := s.DetectFormat()
+	w, err := readWindow(input, request.Position, request.StepBytes)
 	if err != nil {
 		return journal, err
 	}
-	end := findLastRecordEnd(format, text, isFinished)
-	journal.HasPartialRecord = len(bytes.TrimSpace(text[end:])) > 0
-	if end == 0 {
+	journal.Next, journal.HasMore, journal.HasPartialRecord = request.Position, w.hasMore, w.isCut
+	journal.IsArchive = w.isArchive
+	if len(bytes.TrimSpace(w.text)) == 0 && !w.hasMore {
 		return journal, nil
 	}
-	s.File = bytes.NewReader(text[:end])
-	if !bytes.Equal(text, content) { // A byte order mark has selected the encoding.
-		s.File = bytes.NewReader(append([]byte("\ufeff"), text[:end]...))
+	if w.hasMore || w.isCut {
+		request.State = JournalGrowing
+	} else if w.isArchive {
+		request.State = JournalClosed
 	}
-	if err := s.ReadContent(func(s *receipt.Source) error { return readExport(s, format) }); err != nil {
+	p, err := parseWindow(ctx, shared, w, request.Path, &journal.Next, request.State)
+	if err != nil {
 		return journal, err
 	}
-	if s.DateOrder != "" && s.Mapping.DateOrder == "" {
+	if w.hasMore && p.end == w.newIndex {
+		return journal, fmt.Errorf("no record ends within %d bytes of offset %d", request.StepBytes, request.Position.End)
+	}
+	if p.source.DateOrder != "" && shared.Mapping.DateOrder == "" {
 		return journal, errors.New("the mapping needs date_order, since the rows so far do not prove the order of a date")
 	}
-	i, err := combineSources(shared, []*receipt.Source{s}, receipt.NewSource(ctx, shared, ""))
+	i, err := combineSources(shared, []*receipt.Source{p.source}, receipt.NewSource(ctx, shared, ""))
 	if err != nil {
 		return journal, err
 	}
 	if err := i.checkChainCurrency(); err != nil {
 		return journal, err
 	}
-	i.rejectImplausibleDates(now, true)
-	journal.Receipts = i.listJournalReceipts(format == "csv" && !isFinished, now)
-	return journal, nil
+	i.rejectImplausibleDates(request.Now, true)
+	journal.Receipts, journal.HasPartialRecord = i.listJournalReceipts(p, request.Now), p.hasPartialRecord || w.isCut
+	if p.mayGrow {
+		markGrowingReceipts(journal.Receipts)
+	}
+	return journal, journal.advancePosition(p, request.StepBytes)
 }
 
-func findLastRecordEnd(format string, text []byte, isFinished bool) (end int) {
-	if format == "poslog" {
-		for size := -1; size != 0; end += size {
-			size, _, _ = poslog.SplitMarkup(text[end:], false) // It never fails.
+// parseWindow also updates what position knows of the file's format.
+func parseWindow(
+	ctx context.Context, shared *mapping.Settings, w *journalWindow, path string, position *JournalPosition,
+	state JournalState,
+) (p *parsedWindow, err error) {
+	if w.startsFile() {
+		s := receipt.NewSource(ctx, shared, path)
+		s.File = bytes.NewReader(w.text)
+		format, err := s.DetectFormat()
+		if err != nil {
+			return nil, err
 		}
-		return end
+		// A truncation inside a transaction leaves text that starts with no tag.
+		if position.Format == "poslog" && format == "csv" && bytes.Contains(w.text, []byte("Transaction>")) {
+			format = "poslog"
+		}
+		if format != position.Format {
+			position.Format, position.Header, position.InheritedHeader = format, nil, nil
+		}
 	}
-	end = bytes.LastIndexAny(text, "\r\n") + 1
-	if format == "csv" && isFinished || format == "jsonl" && json.Valid(text[end:]) {
-		return len(text)
+	parse := func(text []byte) (*receipt.Source, error) {
+		s := receipt.NewSource(ctx, shared, path)
+		if len(bytes.TrimSpace(text)) == 0 {
+			return s, nil
+		} else if w.hasByteOrderMark { // It overrides the mapping's encoding.
+			text = append([]byte("\ufeff"), text...)
+		}
+		s.File, s.IsJournal, s.HasOwnStore = bytes.NewReader(text), true, position.HasOwnStore || w.hasMore
+		return s, s.ReadContent(func(s *receipt.Source) error { return readExport(s, position.Format) })
 	}
-	return end
+	inherits := false
+	switch {
+	case position.Format == "jsonl":
+		p, err = parseJSONWindow(w, parse)
+	case position.Format == "poslog":
+		p, err = parsePOSLogWindow(w, position.Truncate().InheritedHeader, parse)
+	case position.InheritedHeader != nil:
+		p, inherits, err = parseCSVAfterTruncation(w, *position, state, parse)
+	default:
+		p, err = parseCSVWindow(w, state, parse)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if position.Format == "csv" && !inherits && w.startsFile() && len(p.records) > 0 {
+		position.InheritedHeader, position.HeaderLine = nil, p.records[0].Line
+	}
+	position.Header = p.header
+	for _, isOwn := range p.source.StoreMatches {
+		position.HasOwnStore = position.HasOwnStore || isOwn
+	}
+	return p, nil
 }
 
-func (i *Import) listJournalReceipts(mayGrow bool, now time.Time) (receipts []JournalReceipt) {
-	var fileLines [][]int
+// listJournalReceipts returns the receipts of the whole window.
+func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts []JournalReceipt) {
+	addReceipt := func(added JournalReceipt, lines []int) {
+		for _, line := range lines {
+			added.records = append(added.records, p.findRecord(line))
+		}
+		slices.SortFunc(added.records, func(a, b journalRecord) int { return a.start - b.start })
+		added.Lane, added.RowCount = cmp.Or(added.records[0].Lane, receipt.ParseID(added.ID).Lane), len(lines)
+		receipts = append(receipts, added)
+	}
 	for _, e := range slices.Concat(i.entries, i.conflictingLines, i.emptyEntries) {
-		receipt := JournalReceipt{ID: e.ID, Time: e.Time}
-		for _, p := range e.Parts {
-			receipt.Lines = append(receipt.Lines, p.Encoded)
+		added := JournalReceipt{ID: e.ID, Time: e.Time, Totals: e.ListTotals(), OriginalIDs: e.OriginalIDs}
+		for _, part := range e.Parts {
+			added.Lines = append(added.Lines, part.Encoded)
 		}
-		receipts, fileLines = append(receipts, receipt), append(fileLines, e.FileLines)
+		if e.IsReceipt() {
+			added.Number, added.PossibleTimes = receipt.ParseID(e.ID).Number, e.ListPossibleTimes()
+		}
+		addReceipt(added, e.FileLines)
 	}
 	listDays := i.newDayLister(i.GetBusinessDay(now))
 	for _, r := range i.rejections {
-		receipt := JournalReceipt{ID: r.ID, Time: cmp.Or(r.Time, now)}
-		// The message can quote a shopper id from a shifted column.
-		receipt.Problem = fmt.Sprintf("line %d is rejected as %s; storesum import --dry-run gives the reason",
-			r.Lines[0], r.Code)
-		for _, day := range listDays(&r) {
-			start, _ := i.Store.Calendar.GetDayBounds(day)
-			receipt.Lines = append(receipt.Lines, EncodeGapLine(r.ReportID, "", start))
-			for _, originalID := range r.OriginalIDs {
-				receipt.Lines = append(receipt.Lines, EncodeGapLine(r.ReportID, originalID, receipt.Time))
-			}
+		added := JournalReceipt{ID: r.ID, Time: cmp.Or(r.Time, now), RejectionCode: r.Code, IsUndated: r.Time.IsZero()}
+		days := listDays(&r)
+		if r.Time.IsZero() && len(i.entries) == 0 { // A nightly export has the day before.
+			days = append(days, i.GetBusinessDay(now)-1)
 		}
-		receipts, fileLines = append(receipts, receipt), append(fileLines, r.Lines)
-	}
-	if mayGrow {
-		markGrowingReceipts(receipts, fileLines)
+		cause := r.ReportID
+		if r.ID == "" || r.Time.IsZero() { // Its report id depends on its line in the window.
+			record := p.findRecord(r.Lines[0])
+			cause = fmt.Sprint(r.File, p.getRange(record.start, record.end)[0])
+		}
+		for _, day := range slices.Compact(slices.Sorted(slices.Values(days))) {
+			added.Lines = append(added.Lines, EncodeGapLine(cause, "", getDayStart(i.Settings, day)))
+		}
+		for _, originalID := range r.OriginalIDs {
+			added.Lines = append(added.Lines, EncodeGapLine(cause, originalID, added.Time))
+		}
+		addReceipt(added, r.Lines)
 	}
 	return receipts
 }
 
+func getDayStart(settings *mapping.Settings, day cell.Day) time.Time {
+	start, _ := settings.Store.Calendar.GetDayBounds(day)
+	return start
+}
+
+func sortByPosition(receipts []JournalReceipt) (sorted []*JournalReceipt) {
+	for index := range receipts {
+		sorted = append(sorted, &receipts[index])
+	}
+	slices.SortStableFunc(sorted, func(a, b *JournalReceipt) int { return a.records[0].start - b.records[0].start })
+	return sorted
+}
+
 // markGrowingReceipts assumes that a lane writes one receipt at a time, so a receipt has ended once its lane has begun
-// another. If the file shows otherwise, any receipt may grow.
-func markGrowingReceipts(receipts []JournalReceipt, fileLines [][]int) {
-	var order []int
-	for index, receipt := range receipts {
-		if receipt.ID != "" {
-			order = append(order, index)
+// another. If the window shows otherwise, any receipt may grow.
+func markGrowingReceipts(receipts []JournalReceipt) {
+	lastByLane, lastStart, isInterleaved := map[string]*JournalReceipt{}, 0, false
+	for _, current := range sortByPosition(receipts) {
+		if current.ID == "" {
+			continue
+		}
+		previous := lastByLane[current.Lane]
+		lastByLane[current.Lane], lastStart = current, current.records[0].start
+		isInterleaved = isInterleaved || previous != nil && previous.records[len(previous.records)-1].start > lastStart
+	}
+	for index, current := range receipts {
+		// A last row without an id can be the first half of one with a quoted line break.
+		receipts[index].MayGrow = isInterleaved || current.ID == "" && current.records[0].start > lastStart
+	}
+	for _, last := range lastByLane {
+		last.MayGrow = true
+	}
+}
+
+// advancePosition moves j.Next to the end of p, and removes the receipts that an earlier read has returned for saving.
+func (j *Journal) advancePosition(p *parsedWindow, stepBytes int64) error {
+	previous, next := j.Next, &j.Next
+	_, _ = p.prefixHash.Write(p.text[p.newIndex:p.end]) // It never fails.
+	next.End, next.Hash = previous.End+int64(p.end-p.newIndex), p.prefixHash.Sum64()
+	contextStart := p.findContextStart(next.End, stepBytes/contextRatio)
+	next.HasSeconds = next.HasSeconds || slices.ContainsFunc(j.Receipts, func(r JournalReceipt) bool {
+		return r.RejectionCode == "" && !mapping.IsWholeMinute(r.Time)
+	})
+	j.Receipts = slices.DeleteFunc(j.Receipts, func(r JournalReceipt) bool {
+		return !slices.ContainsFunc(r.records, func(record journalRecord) bool {
+			return record.end > p.newIndex || containsOffset(previous.Unsaved, p.getRange(record.start, record.end)[0])
+		})
+	})
+	var unsaved []ByteRange
+	findLine := p.newLineFinder()
+	for _, r := range sortByPosition(j.Receipts) {
+		first := r.records[0]
+		r.Offset, r.FileLine, r.LacksSeconds = p.getRange(first.start, first.end)[0], findLine(first.start), !next.HasSeconds
+		// Later rows can prove what a rejected receipt has left ambiguous, such as the decimal separator.
+		mayBecomeValid := r.RejectionCode != "" && r.ID != "" && r.Offset >= contextStart
+		for index := 0; index < len(r.records) && (r.MayGrow || mayBecomeValid); index++ {
+			unsaved = append(unsaved, p.getRange(r.records[index].start, r.records[index].end))
 		}
 	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(fileLines[a][0], fileLines[b][0]) })
-	lastByLane, lastStart, isInterleaved := map[string]int{}, 0, false
-	for _, index := range order {
-		lane := receipt.ParseID(receipts[index].ID).Lane
-		previous, hasPrevious := lastByLane[lane]
-		lastByLane[lane], lastStart = index, fileLines[index][0]
-		isInterleaved = isInterleaved || hasPrevious && slices.Max(fileLines[previous]) > lastStart
+	next.Unsaved = mergeRanges(unsaved)
+	next.Context = p.addHeaders(mergeRanges(next.Unsaved, []ByteRange{{contextStart, next.End}}))
+	byteCount := int64(0)
+	for _, kept := range next.Context {
+		byteCount += kept[1] - kept[0]
 	}
-	for index, receipt := range receipts {
-		// A last row without an id can be the first half of one with a quoted line break.
-		receipts[index].MayGrow = isInterleaved || receipt.ID == "" && fileLines[index][0] > lastStart
+	if byteCount > 2*stepBytes {
+		return fmt.Errorf("the rows of unfinished receipts exceed %d bytes, since a lane's receipts are interleaved; "+
+			"map columns.lane, or import the file", 2*stepBytes)
 	}
-	for _, index := range lastByLane {
-		receipts[index].MayGrow = true
-	}
+	return nil
 }
 
 // EncodeGapLine returns an invalid transaction, which makes a gateway list the day of instant as a gap, and that of

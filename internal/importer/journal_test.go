@@ -21,7 +21,11 @@ var journalOptions = Options{Catalog: testCatalog, Mapping: must(mapping.ReadFil
 // readWholeReceipts returns the receipts of content that a relay would save.
 func readWholeReceipts(t *testing.T, content string, isFinished bool) (receipts []string, err error) {
 	now := time.Date(2025, 2, 1, 0, 0, 0, 0, time.UTC)
-	journal, err := ReadJournal(t.Context(), "journal", []byte(content), isFinished, now, journalOptions)
+	request := JournalRequest{Options: journalOptions, Path: "journal", Now: now}
+	if isFinished {
+		request.State = JournalClosed
+	}
+	journal, err := ReadJournal(t.Context(), strings.NewReader(content), request)
 	for _, receipt := range journal.Receipts {
 		if !receipt.MayGrow && receipt.Lines != nil {
 			receipts = append(receipts, string(bytes.Join(receipt.Lines, nil)))

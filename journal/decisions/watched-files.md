@@ -4,6 +4,8 @@
 
 Many tills only append to a journal file. A line-item CSV has no end-of-receipt mark, so a file that is cut between two rows looks like a whole one with a smaller basket.
 
+[A later decision](watched-file-state.md) replaced the whole-file reads and the pause after a poll.
+
 ## Options
 
 None was timed.

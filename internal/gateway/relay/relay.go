@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/relay/lease"
 	"github.com/storesum/storesum/internal/outbox"
@@ -65,6 +66,7 @@ type Relay struct {
 	reports    reportRouter
 	manualTime atomic.Pointer[time.Time]
 	source     atomic.Pointer[sourceStatus]
+	flushDay   func(context.Context, cell.Day) error
 }
 
 // Open opens the relay's outbox.
@@ -214,6 +216,9 @@ func extractLines(body []byte, parsed []pos.Line) (lines [][]byte, latestTime ti
 
 // CloseDay forwards a till's day close to the active gateway, after the transactions that its totals count.
 func (r *Relay) CloseDay(ctx context.Context, path string, body []byte) (reply json.RawMessage, err error) {
+	if err := r.flushSource(ctx, path); err != nil {
+		return nil, refusal.New(refusal.Unavailable, "%v", err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
 	if err := r.sender.Flush(ctx); err != nil {
@@ -221,6 +226,9 @@ func (r *Relay) CloseDay(ctx context.Context, path string, body []byte) (reply j
 	}
 	for _, gateway := range r.sender.ListConnected() {
 		err = gateway.Call(ctx, http.MethodPost, path, body, &reply)
+		if err == nil { // The outbox saves a mismatch before the till hears of it. The close holds even if that fails.
+			_ = r.sender.Flush(ctx)
+		}
 		if err == nil || isRefusal(err) {
 			return reply, err
 		}

@@ -260,7 +260,7 @@ func (r *csvReader) checkLastRow() error {
 	switch {
 	case t.rowCount == 0:
 		return nil
-	case t.areShortRowsUnusual() && t.getCutRow(r.line) != nil:
+	case t.areShortRowsUnusual() && t.getCutRow(r.line) != nil && !r.IsJournal:
 		return t.getCutRow(r.line).buildError()
 	case r.hasFinalLineBreak() || t.lastLine != r.line && t.noteLine != r.line:
 		return nil
@@ -274,7 +274,9 @@ func (r *csvReader) checkLastRow() error {
 	isOpenNumber := field != "" && !hasAllDecimals && slices.Contains(mapping.NumberColumns, c)
 	if t.noteLine == r.line || isOnlyShortRow || isOnlyEmptyEnd || isOpenNumber ||
 		!hasAllDecimals && r.isOnlyAPrefix(field, lastIndex) {
-		return fmt.Errorf("line %d has no line break and may have been cut; if the file is whole, add one", r.line)
+		return &RowError{
+			r.line, fmt.Errorf("line %d has no line break and may have been cut; if the file is whole, add one", r.line),
+		}
 	}
 	return nil
 }

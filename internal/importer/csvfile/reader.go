@@ -76,6 +76,7 @@ func Read(s *receipt.Source) (err error) {
 	if s.Mapping.TimeZone == "" && (slices.Contains(r.header, "time zone") || slices.Contains(r.header, "timezone")) {
 		s.AddWarning("the file has a time zone column, which is not read; set time_zone in the mapping")
 	}
+	r.addJournalRow(receipt.Row{Line: r.headerLine, IsHeader: true})
 	for {
 		isHeader, err := r.readRow(&r.names)
 		switch {
@@ -90,11 +91,21 @@ func Read(s *receipt.Source) (err error) {
 		case isHeader:
 			r.export.startSection()
 			r.blockSum = rowSum{}
+			r.addJournalRow(receipt.Row{Line: r.line, IsHeader: true})
 		default:
+			mayContinue := slices.ContainsFunc(r.firstRowColumns, func(c mapping.Column) bool { return r.fields[c] == "" })
 			if err := r.readLineItem(); err != nil {
 				return fmt.Errorf("line %d: %w", r.line, err)
 			}
+			r.addJournalRow(receipt.Row{Line: r.line, Lane: r.fields[mapping.ColumnLane], MayContinue: mayContinue})
 		}
+	}
+}
+
+func (r *csvReader) addJournalRow(row receipt.Row) {
+	if r.IsJournal {
+		row.Lane = strings.Clone(mapping.NormalizeNumber(row.Lane))
+		r.Rows = append(r.Rows, row)
 	}
 }
 

@@ -30,6 +30,12 @@ var clockTimePattern = regexp.MustCompile(`\d:\d`)
 
 var errNoHeader = fmt.Errorf("no header in the first %d lines", maxTitleLineCount)
 
+// RowError reports a row that the reader cannot pass.
+type RowError struct {
+	Line int
+	error
+}
+
 // table reads the rows of a CSV file below its header.
 type table struct {
 	limiter *receipt.RecordLimiter
@@ -148,16 +154,16 @@ func (t *table) readRow(names *mapping.ColumnNames) (isHeader bool, err error) {
 	line, _ := t.reader.FieldPos(0)
 	t.line = t.headerLine + line
 	if slices.ContainsFunc(t.row, t.containsRows) {
-		return false, fmt.Errorf("line %d: a quoted field contains whole rows; close its quote", t.line)
+		return false, &RowError{t.line, fmt.Errorf("line %d: a quoted field contains whole rows; close its quote", t.line)}
 	}
 	if len(t.row) > len(t.header) && strings.Contains(strings.TrimSpace(strings.Join(t.row, "")), "\r") {
-		return false, fmt.Errorf("line %d holds several rows that end with a carriage return; "+
-			"give that export as its own file", t.line)
+		return false, &RowError{t.line, fmt.Errorf("line %d holds several rows that end with a carriage return; "+
+			"give that export as its own file", t.line)}
 	}
 	if delimiter, isUnsplit := t.findUnsplitDelimiter(); isUnsplit {
-		return false, fmt.Errorf("line %d is a whole row with the delimiter %q that the header's delimiter %q does not "+
-			"split; import the file as the till exported it, and join only files with one delimiter",
-			t.line, delimiter, t.reader.Comma)
+		return false, &RowError{t.line, fmt.Errorf("line %d is a whole row with the delimiter %q that the header's "+
+			"delimiter %q does not split; import the file as the till exported it, and join only files with one delimiter",
+			t.line, delimiter, t.reader.Comma)}
 	}
 	for c, index := range &t.indexes {
 		if index < 0 || index >= len(t.row) {

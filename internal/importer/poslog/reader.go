@@ -66,8 +66,7 @@ func Read(s *receipt.Source) error {
 	decoder.CharsetReader = r.setEncoding
 	for hasRoot := false; ; limiter.Reset() {
 		token, err := decoder.Token()
-		syntaxError, isSyntaxError := errors.AsType[*xml.SyntaxError](err)
-		if errors.Is(err, io.EOF) && hasRoot || s.IsGrowing && isSyntaxError && syntaxError.Msg == "unexpected EOF" {
+		if errors.Is(err, io.EOF) && hasRoot {
 			return r.finishFile()
 		} else if err != nil {
 			return fmt.Errorf("read XML: %w", err)
@@ -137,6 +136,8 @@ func (r *posLogReader) addPending() error {
 			p.storeIDs = []string{""}
 		}
 		switch {
+		case p.err != nil && r.IsJournal:
+			receipts = append(receipts, &receipt.Receipt{FileLines: []int{p.line}, Err: p.err})
 		case p.err != nil:
 			return fmt.Errorf("transaction at line %d: %w", p.line, p.err)
 		case p.storeIDs != nil && !r.MatchStore(p.storeIDs[max(slices.IndexFunc(p.storeIDs, r.IsOwnStore), 0)]):

@@ -40,8 +40,10 @@ type Source struct {
 	HasExactNumber bool
 	// HasCalendarDates is set if the date in an id is no business date.
 	HasCalendarDates bool
-	// IsGrowing is set if the file is cut after a whole record, so that its XML root may lack the end tag.
-	IsGrowing bool
+	// IsJournal is set for a part of a watched file. No one will correct it, so a malformed record is rejected alone.
+	IsJournal bool
+	// Rows is set only for a CSV journal.
+	Rows []Row
 
 	Entries    []*Entry
 	Rejections []RejectedRecord
@@ -49,6 +51,16 @@ type Source struct {
 	Warnings   []string
 	// Totals is set only for the totals file.
 	Totals map[cell.Day]dayreport.Totals
+}
+
+// Row is a header or another row of a CSV file that is not empty.
+type Row struct {
+	Line int
+	// Lane is the normalized value of the lane column, whether or not the receipt's id has it.
+	Lane     string
+	IsHeader bool
+	// MayContinue is set if it can take fields from the row before it.
+	MayContinue bool
 }
 
 func NewSource(ctx context.Context, shared *mapping.Settings, path string) *Source {

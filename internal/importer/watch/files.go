@@ -1,13 +1,21 @@
 package watch
 
+// The lister runs by itself, so that no read, gateway or outbox delays it. It keeps files open, since a handle still
+// reads a file that has been deleted or moved away.
+
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -15,122 +23,278 @@ import (
 )
 
 const (
-	// maxFileBytes bounds the memory of one read. A large store's POSLog of one day has about 100 MB.
-	maxFileBytes = 512 << 20
-	// maxOpenCount bounds the finished files that stay open, in case a till appends and moves them between two polls.
-	maxOpenCount = 512
-	// annotationPrefix starts the name of the annotation that marks one version of a file as wholly saved.
-	annotationPrefix = "file:"
+	pollInterval = time.Second
+	// maxListingInterval is how long a file must stay in the directory to be read. A longer interval is unobserved.
+	maxListingInterval = 5 * time.Second
+	// headBytes of each changed file are hashed, which shows a rewrite of bytes that no one has read.
+	headBytes = 1024
+	// timestampResolution is that of FAT, within which a second change can leave a file's times as they were.
+	timestampResolution = 2 * time.Second
+	// The lister uses at most one in descriptorRatio of the process's descriptors, and at most maxOpenCount.
+	descriptorRatio, maxOpenCount = 4, 16384
 )
 
-// fileID follows a file through a rename.
-type fileID struct{ device, inode uint64 }
+// fileID follows a file through a rename. Device is 0 for that of the directory, whose number a reboot can change.
+type fileID struct{ Device, Inode uint64 }
 
-// watchedFile is a file that is in the directory, or has left it unfinished.
-type watchedFile struct {
-	id   fileID
-	name string
-	// handle still reads a file that has been deleted or moved away. It is nil for some finished files.
-	handle     *os.File
-	size       int64
-	modifiedAt time.Time
-	// changedAt is when a poll last saw another name, size or modification time.
-	changedAt            time.Time
-	isRotated, isPresent bool
-	// readVersion and finishedVersion are the versions that were last read, and last saved whole.
-	readVersion, finishedVersion string
-	wasReadAsFinished            bool
-	// readRevision is that of the catalog of the last read.
-	readRevision uint64
-	// unsaved has what the last read left out, by receipt id or problem.
-	unsaved map[string]time.Time
-	problem error
+// fileStatus changes whenever a file's name or content does. Its times are in Unix nanoseconds.
+type fileStatus struct {
+	Name       string `json:"name"`
+	Size       int64  `json:"size"`
+	ModifiedAt int64  `json:"mtime"`
+	// ChangedAt is the inode's, which no program can set.
+	ChangedAt int64  `json:"ctime"`
+	HeadHash  uint64 `json:"head"`
 }
 
-func (f *watchedFile) getVersion() string {
-	hash := xxh3.HashString(fmt.Sprintln(f.name, f.size, f.modifiedAt.UnixNano()))
-	return fmt.Sprintf("%s%016x", annotationPrefix, hash)
+// listedFile is a file that is in the directory, or has left it and is not released.
+type listedFile struct {
+	fileStatus
+	// handle is nil for the files that have been idle longest, if there are too many.
+	handle    *os.File
+	isPresent bool
+	// idleSince is when a poll last saw another name, size or modification time.
+	idleSince time.Time
+	// overwritten has its status before each truncation or rewrite since the last takeListing.
+	overwritten []fileStatus
 }
 
-func (f *watchedFile) closeHandle() {
+// listing is the state of the directory at one poll.
+type listing struct {
+	files map[fileID]listedFile
+	observation
+	listedAt time.Time
+	// unobservedTime is the longest interval since the last takeListing in which the directory changed unobserved.
+	unobservedTime time.Duration
+	// isInterrupted is set if there has been such an interval, with or without a change, or a restart.
+	isInterrupted bool
+	problem       error
+}
+
+// observation identifies a successful poll.
+type observation struct {
+	// StoreTime is zero before the first. The store's clock can be a simulated one.
+	StoreTime  time.Time `json:"store_time,omitzero"`
+	SystemTime time.Time `json:"system_time,omitzero"`
+	// DirectoryModifiedAt changes whenever a name is added or removed.
+	DirectoryModifiedAt int64 `json:"directory_mtime,omitzero"`
+}
+
+type lister struct {
+	directory, pattern string
+	getTime            func() time.Time
+	openLimit          int
+	// polled has an element after each poll.
+	polled chan struct{}
+
+	mutex sync.Mutex
+	listing
+	hasPolled bool
+}
+
+func getOpenLimit() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an unknown resource.
+	return int(min(limit.Cur/descriptorRatio, maxOpenCount))
+}
+
+func (l *lister) run(ctx context.Context) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		l.mutex.Lock()
+		l.problem = l.pollDirectory()
+		l.mutex.Unlock()
+		select {
+		case l.polled <- struct{}{}:
+		default:
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// takeListing returns the last listing, with what has happened since the last call. Its files are nil before the first.
+func (l *lister) takeListing() listing {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.hasPolled {
+		return listing{problem: l.problem}
+	}
+	taken := l.listing
+	taken.files = maps.Clone(l.files)
+	for id, file := range l.files {
+		file.overwritten = nil
+		l.files[id] = file
+	}
+	l.unobservedTime, l.isInterrupted = 0, false
+	return taken
+}
+
+// releaseFile forgets a file that has left the directory, unless it has returned or changed since it had status.
+func (l *lister) releaseFile(id fileID, status fileStatus) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file := l.files[id]
+	if file.isPresent || file.fileStatus != status {
+		return false
+	}
+	file.closeHandle()
+	delete(l.files, id)
+	return true
+}
+
+func (l *lister) closeHandles() {
+	for _, file := range l.files {
+		file.closeHandle()
+	}
+}
+
+func (f *listedFile) closeHandle() {
 	if f.handle != nil {
 		f.handle.Close()
 		f.handle = nil
 	}
 }
 
-func (f *watchedFile) readContent() ([]byte, error) {
-	if f.size > maxFileBytes {
-		return nil, fmt.Errorf("the file has %d bytes; the limit is %d, so rotate it more often", f.size, maxFileBytes)
+func getSystemStatus(info fs.FileInfo) *syscall.Stat_t { return info.Sys().(*syscall.Stat_t) }
+
+func getFileID(info, directory fs.FileInfo) fileID {
+	id := fileID{getSystemStatus(info).Dev, getSystemStatus(info).Ino}
+	if id.Device == getSystemStatus(directory).Dev {
+		id.Device = 0
 	}
-	return io.ReadAll(io.NewSectionReader(f.handle, 0, f.size))
+	return id
 }
 
-func (f *watchedFile) applyInfo(name string, info fs.FileInfo, isPresent bool, now time.Time) {
-	hasMoved := name != f.name || isPresent != f.isPresent
-	if hasMoved || info.Size() != f.size || !info.ModTime().Equal(f.modifiedAt) {
-		f.changedAt = now
+// openFile fails with fs.ErrNotExist if another file than id has the name by now.
+func (l *lister) openFile(name string, id fileID) (*os.File, error) {
+	// Without O_NONBLOCK, a named pipe in the file's place would block the call.
+	handle, err := os.OpenFile(filepath.Join(l.directory, name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
 	}
-	f.name, f.size, f.modifiedAt = name, info.Size(), info.ModTime()
-	f.isPresent, f.isRotated = isPresent, f.isRotated || hasMoved
+	info, err := handle.Stat()
+	if err == nil && getSystemStatus(info).Ino != id.Inode {
+		err = fs.ErrNotExist
+	}
+	if err != nil {
+		handle.Close()
+		return nil, err
+	}
+	return handle, nil
 }
 
-func getFileID(info fs.FileInfo) fileID {
-	status := info.Sys().(*syscall.Stat_t)
-	return fileID{status.Dev, status.Ino}
-}
-
-// listFiles updates w.files. It opens each file that is not finished.
-func (w *Watcher) listFiles(now time.Time) (err error) {
-	entries, err := os.ReadDir(w.Directory)
+// pollDirectory needs the mutex.
+func (l *lister) pollDirectory() error {
+	now, current := time.Now(), observation{StoreTime: l.getTime()}
+	current.SystemTime = now.Round(0) // The monotonic clock stops while the machine is suspended.
+	directory, err := os.Stat(l.directory)
 	if err != nil {
 		return err
 	}
-	isListed, annotations := map[fileID]bool{}, w.sink.GetAnnotations()
-	for _, entry := range entries {
-		isMatch, _ := filepath.Match(w.Pattern, entry.Name()) // New has checked the pattern.
-		if !isMatch || strings.HasPrefix(entry.Name(), ".") {
-			continue
-		}
-		id, listError := w.listFile(entry.Name(), annotations, now)
-		isListed[id], err = true, errors.Join(err, listError)
+	infos, err := l.statFiles(directory)
+	if infos == nil {
+		return err
 	}
-	for id, file := range w.files {
-		if isListed[id] {
-			continue
-		}
-		if info, statError := file.handle.Stat(); statError == nil {
-			file.applyInfo(file.name, info, false, now)
-		} else {
-			file.closeHandle()
-			delete(w.files, id)
+	current.DirectoryModifiedAt = directory.ModTime().UnixNano()
+	interval := current.SystemTime.Sub(l.SystemTime).Abs()
+	if !l.hasPolled {
+		interval = max(interval, current.StoreTime.Sub(l.StoreTime))
+	}
+	if isLate := interval > maxListingInterval; !l.StoreTime.IsZero() && (isLate || !l.hasPolled) {
+		l.isInterrupted = true
+		if isLate && current.DirectoryModifiedAt != l.DirectoryModifiedAt {
+			l.unobservedTime = max(l.unobservedTime, interval)
 		}
 	}
+	l.observation, l.listedAt, l.hasPolled = current, now, true
+	l.updateFiles(infos, now)
 	return err
 }
 
-func (w *Watcher) listFile(name string, annotations map[string][]byte, now time.Time) (fileID, error) {
-	path := filepath.Join(w.Directory, name)
-	info, err := os.Stat(path)
-	if err != nil || !info.Mode().IsRegular() {
-		return fileID{}, err
+// statFiles returns nil if the directory is unreadable. A file with several names keeps the one that it had.
+func (l *lister) statFiles(directory fs.FileInfo) (map[fileID]fs.FileInfo, error) {
+	entries, err := os.ReadDir(l.directory)
+	if err != nil {
+		return nil, err
 	}
-	id := getFileID(info)
-	file := w.files[id]
-	if file == nil || file.handle == nil && file.name != name { // The inode of a closed file can have been reused.
-		file = &watchedFile{id: id, name: name, isPresent: true}
-	}
-	file.applyInfo(name, info, true, now)
-	if version := file.getVersion(); annotations[version] != nil {
-		file.finishedVersion = version
-	} else if file.handle == nil {
-		file.handle, err = os.Open(path)
-		if opened, statError := file.handle.Stat(); statError != nil || getFileID(opened) != id {
-			file.closeHandle()
-			delete(w.files, id)
-			return id, errors.Join(fmt.Errorf("%s is unreadable, or was replaced during the poll", path), err)
+	infos := make(map[fileID]fs.FileInfo, len(entries))
+	for _, entry := range entries {
+		isMatch, _ := filepath.Match(l.pattern, entry.Name()) // New has checked the pattern.
+		if !isMatch || strings.HasPrefix(entry.Name(), ".") {
+			continue
+		}
+		info, statError := os.Stat(filepath.Join(l.directory, entry.Name()))
+		switch {
+		case errors.Is(statError, fs.ErrNotExist): // It has just been renamed, or is a dangling link.
+		case statError != nil:
+			err = cmp.Or(err, statError)
+		case info.Mode().IsRegular():
+			if id := getFileID(info, directory); infos[id] == nil || l.files[id].Name == info.Name() {
+				infos[id] = info
+			}
 		}
 	}
-	w.files[id] = file
-	return id, nil
+	return infos, err
 }
+
+func (l *lister) updateFiles(infos map[fileID]fs.FileInfo, now time.Time) {
+	openCount := 0
+	for id, file := range l.files {
+		if infos[id] != nil {
+			continue
+		}
+		if info, err := file.handle.Stat(); err == nil {
+			file.applyInfo(file.Name, info, false, now)
+			openCount++
+		} else {
+			file.closeHandle()
+			file.isPresent = false
+		}
+		l.files[id] = file
+	}
+	// The oldest come first, so that their handles are closed before others are opened.
+	ids := slices.SortedFunc(maps.Keys(infos), func(a, b fileID) int {
+		return cmp.Or(cmp.Compare(getSystemStatus(infos[a]).Ctim.Nano(), getSystemStatus(infos[b]).Ctim.Nano()),
+			cmp.Compare(a.Inode, b.Inode))
+	})
+	for index, id := range ids {
+		file, info, staysOpen := l.files[id], infos[id], openCount+len(ids)-index <= l.openLimit
+		if file.handle == nil && (staysOpen || file.mayHaveChanged(info, now)) {
+			file.handle, _ = l.openFile(info.Name(), id) // The reader opens it again, and reports the error.
+		}
+		file.applyInfo(info.Name(), info, true, now)
+		if !staysOpen {
+			file.closeHandle()
+		}
+		l.files[id] = file
+	}
+}
+
+func (f *listedFile) mayHaveChanged(info fs.FileInfo, now time.Time) bool {
+	return info.Size() != f.Size || info.ModTime().UnixNano() != f.ModifiedAt ||
+		getSystemStatus(info).Ctim.Nano() != f.ChangedAt || now.Sub(f.idleSince) <= timestampResolution
+}
+
+func (f *listedFile) applyInfo(name string, info fs.FileInfo, isPresent bool, now time.Time) {
+	status := fileStatus{name, info.Size(), info.ModTime().UnixNano(), getSystemStatus(info).Ctim.Nano(), f.HeadHash}
+	if f.handle != nil && f.mayHaveChanged(info, now) {
+		head, err := io.ReadAll(io.NewSectionReader(f.handle, 0, min(status.Size, headBytes)))
+		if err == nil {
+			status.HeadHash = xxh3.Hash(head)
+		}
+		hasOtherHead := err == nil && f.HeadHash != 0 && xxh3.Hash(head[:min(int64(len(head)), f.Size)]) != f.HeadHash
+		if f.Size > 0 && (status.Size < f.Size || hasOtherHead) {
+			f.overwritten = append(f.overwritten, f.fileStatus)
+		}
+	}
+	if name != f.Name || isPresent != f.isPresent || status.Size != f.Size || status.ModifiedAt != f.ModifiedAt {
+		f.idleSince = now
+	}
+	f.fileStatus, f.isPresent = status, isPresent
+}
+
+func (id fileID) String() string { return fmt.Sprint(id.Device, ":", id.Inode) }

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +22,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/importer"
 	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/lane"
 )
 
 const (
@@ -42,38 +45,72 @@ func formatRows(numbers ...int) (rows string) {
 // fixture is the Sink of a Watcher that runs in the virtual time of a synctest bubble.
 type fixture struct {
 	*testing.T
-	directory   string
-	annotations map[string][]byte
-	stop        func()
-	clockLead   atomic.Int64
-	idleTimeout time.Duration
+	directory, stateDirectory string
+	stop                      func()
+	clockLead                 atomic.Int64
+	idleTimeout               time.Duration
+	stepBytes                 int64
+	openLimit                 int
+	watcher                   *Watcher
+	log                       bytes.Buffer
 
-	mutex   sync.Mutex
-	saved   []string // NUMBER:CENTS, or "gap".
-	through time.Time
-	catalog *chain.Catalog
+	mutex sync.Mutex
+	// annotations includes the staged ones.
+	annotations, durableAnnotations map[string][]byte
+	lines                           [][]byte
+	saved                           []string // NUMBER:CENTS, or "gap".
+	through                         time.Time
+	pending                         []lane.Span
+	catalog                         *chain.Catalog
+	// catalogDelay precedes each reply with the catalog, or catalogError.
+	catalogDelay time.Duration
+	catalogError error
+	// The disk fails at commit number crashCount from now, unless that is 0, after it has written the lines.
+	crashCount int
+	isCrashed  bool
 }
 
-func (f *fixture) getCatalog(context.Context) (*chain.Catalog, error) {
+func (f *fixture) getCatalog(ctx context.Context) (*chain.Catalog, error) {
+	f.mutex.Lock()
+	catalog, delay, err := f.catalog, f.catalogDelay, f.catalogError
+	f.mutex.Unlock()
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return catalog, cmp.Or(err, ctx.Err())
+}
+
+func (f *fixture) setCatalogFault(delay time.Duration, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.catalog, nil
+	f.catalogDelay, f.catalogError = delay, err
 }
 
 func (f *fixture) GetTime() time.Time                { return time.Now().Add(time.Duration(f.clockLead.Load())) }
 func (f *fixture) GetAnnotations() map[string][]byte { return maps.Clone(f.annotations) }
 
-func (f *fixture) StageAnnotation(name string, value []byte) { f.annotations[name] = value }
+func (f *fixture) StageAnnotation(name string, value []byte) {
+	f.annotations[name] = value
+	if value == nil {
+		delete(f.annotations, name)
+	}
+}
 
-func (f *fixture) SetSourceStatus(through time.Time, _ error) {
+func (f *fixture) SetSourceStatus(through time.Time, pending []lane.Span, _ error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.through = through
+	f.through, f.pending = through, pending
 }
+
+var errCrashed = errors.New("the relay has crashed")
 
 func (f *fixture) SaveLines(lines [][]byte) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.isCrashed {
+		return errCrashed
+	}
 	for _, line := range lines {
 		description, cents := "gap", int64(0)
 		transaction, _ := pos.Parse(line) // An invalid one has no item.
@@ -81,9 +118,35 @@ func (f *fixture) SaveLines(lines [][]byte) error {
 			cents += item.AmountCents
 			description = fmt.Sprint(strings.TrimPrefix(transaction.ID, "1-20260113-"), ":", cents)
 		}
-		f.saved = append(f.saved, description)
+		f.saved, f.lines = append(f.saved, description), append(f.lines, line)
 	}
+	f.crashCount--
+	if f.crashCount == 0 {
+		f.isCrashed = true
+		return errCrashed
+	}
+	f.durableAnnotations = maps.Clone(f.annotations)
 	return nil
+}
+
+func (f *fixture) scheduleCrash(commitCount int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.crashCount = commitCount
+}
+
+func (f *fixture) hasCrashed() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.isCrashed
+}
+
+// kill stops the watcher, and discards what it has not committed.
+func (f *fixture) kill() {
+	f.mutex.Lock()
+	f.isCrashed = true
+	f.mutex.Unlock()
+	f.stop()
 }
 
 func (f *fixture) requireSuccess(errs ...error) {
@@ -100,6 +163,32 @@ func (f *fixture) appendText(name, text string) {
 	f.requireSuccess(err)
 	_, err = file.WriteString(text)
 	f.requireSuccess(err, file.Close())
+	f.stampTimes(name)
+}
+
+// stampTimes gives the virtual time to the files with names, since the real one may not advance between two writes.
+func (f *fixture) stampTimes(names ...string) {
+	for _, name := range names {
+		f.requireSuccess(os.Chtimes(f.getPath(name), time.Now(), time.Now()))
+	}
+}
+
+// moveFile moves a file of the directory to path.
+func (f *fixture) moveFile(name, path string) {
+	f.requireSuccess(os.Rename(f.getPath(name), path))
+	f.stampTimes(".")
+}
+
+func (f *fixture) readText(name string) string {
+	content, err := os.ReadFile(f.getPath(name))
+	f.requireSuccess(err)
+	return string(content)
+}
+
+// writeText truncates the file first.
+func (f *fixture) writeText(name, text string) {
+	f.requireSuccess(os.WriteFile(f.getPath(name), []byte(text), 0o600))
+	f.stampTimes(name)
 }
 
 func (f *fixture) startWatcher() {
@@ -108,14 +197,26 @@ func (f *fixture) startWatcher() {
 	catalog, catalogError := chainfile.Compile(file, nil)
 	mapping, err := mapping.ReadFile(f.getPath(".mapping"))
 	f.requireSuccess(catalogError, err)
-	f.catalog = catalog.ForStore(0)
-	options := importer.Options{Catalog: f.catalog, Mapping: mapping}
-	watcher, err := New(Config{f.directory, "*", f.idleTimeout, options, slog.New(slog.DiscardHandler), f.getCatalog}, f)
+	f.catalog, f.isCrashed, f.crashCount = catalog.ForStore(0), false, 0
+	f.annotations = maps.Clone(f.durableAnnotations)
+	f.watcher, err = New(Config{
+		Directory: f.directory, Pattern: "*", StateDirectory: f.stateDirectory, IdleTimeout: f.idleTimeout,
+		Options: importer.Options{Catalog: f.catalog, Mapping: mapping}, RefreshCatalog: f.getCatalog,
+		Logger: slog.New(slog.NewTextHandler(&f.log, nil)), stepBytes: f.stepBytes,
+	}, f)
 	f.requireSuccess(err)
+	f.watcher.lister.openLimit = cmp.Or(f.openLimit, f.watcher.lister.openLimit)
 	ctx, cancel := context.WithCancel(f.Context())
 	result := make(chan error, 1)
-	go func() { result <- watcher.Run(ctx) }()
-	f.stop = func() { cancel(); f.requireSuccess(<-result) }
+	go func() { result <- f.watcher.Run(ctx) }()
+	f.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-result; !errors.Is(err, errCrashed) {
+			f.requireSuccess(err)
+		}
+	})
+	f.Cleanup(f.stop)
+	synctest.Wait()
 }
 
 // requireSaved checks what is saved within duration, and whether the lane then covers the sales.
@@ -131,11 +232,21 @@ func (f *fixture) requireSaved(duration time.Duration, expected string, isCovere
 	f.saved = nil
 }
 
-func runWatcher(t *testing.T, test func(*fixture)) {
+// runFixture starts no watcher.
+func runFixture(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(saleTime.Add(time.Hour)))
-		f := &fixture{T: t, directory: t.TempDir(), annotations: map[string][]byte{}, idleTimeout: idleTimeout}
+		f := &fixture{
+			T: t, directory: t.TempDir(), stateDirectory: t.TempDir(), durableAnnotations: map[string][]byte{},
+			idleTimeout: idleTimeout,
+		}
 		f.appendText(".mapping", mappingText)
+		test(f)
+	})
+}
+
+func runWatcher(t *testing.T, test func(*fixture)) {
+	runFixture(t, func(f *fixture) {
 		f.appendText("journal", header+formatRows(1, 1, 2))
 		f.startWatcher()
 		f.requireSaved(0, "1:200", false)

@@ -1,0 +1,319 @@
+package watch
+
+// Random histories of tills, rotations and faults, on a real watcher and directory.
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/pos"
+)
+
+var historyCount = flag.Int("histories", 60, "number of random histories of each profile")
+
+// historyReceipt is sold at its own second.
+type historyReceipt struct {
+	lane, number         int
+	time                 time.Time
+	rowCount, firstCents int
+}
+
+// sumCents adds the rows, each of which has a cent more than the one before it.
+func (r historyReceipt) sumCents() int { return r.rowCount*r.firstCents + r.rowCount*(r.rowCount-1)/2 }
+
+func (r historyReceipt) formatRecords(format string) (rows []string) {
+	instant, items := r.time.UTC().Format(time.RFC3339), ""
+	for cents := r.firstCents; cents < r.firstCents+r.rowCount; cents++ {
+		amount := fmt.Sprintf("%d.%02d", cents/100, cents%100)
+		rows = append(rows, fmt.Sprintf("%d,%d,%s,milk,1,%s\n", r.lane, r.number, instant, amount))
+		items += "<LineItem><Sale><MerchandiseHierarchy>milk</MerchandiseHierarchy><ExtendedAmount>" + amount +
+			"</ExtendedAmount><Quantity>1</Quantity></Sale></LineItem>"
+	}
+	switch format {
+	case "jsonl":
+		return []string{fmt.Sprintf(`{"id":"%d","type":"sale","time":%q,"lines":[{"category":"milk","units":1,`+
+			`"amount_cents":%d}]}`+"\n", r.number, instant, r.sumCents())}
+	case "poslog":
+		return []string{fmt.Sprintf("<Transaction><WorkstationID>%d</WorkstationID><SequenceNumber>%d</SequenceNumber>"+
+			"<EndDateTime>%s</EndDateTime><RetailTransaction>%s</RetailTransaction></Transaction>\n",
+			r.lane, r.number, instant, items)}
+	}
+	return rows
+}
+
+type history struct {
+	*fixture
+	random         *rand.Rand
+	format, prolog string
+	// hasFaults allows the steps after which the watcher may need a gap.
+	hasFaults bool
+	receipts  []historyReceipt
+	// openRecords has what each lane has yet to write of its receipt, and remainder the rest of a record.
+	openRecords [2][]string
+	remainder   string
+	// isObserved is set once a listing has shown a receipt of the current journal. Nothing can show the loss of others.
+	isObserved, hasReceipt, isRunning bool
+	fileCount                         int
+	steps                             []string
+}
+
+func (h *history) sleep(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+	h.isObserved = h.isObserved || h.hasReceipt && h.isRunning && !h.hasCrashed() &&
+		duration > maxListingInterval+pollInterval
+}
+
+func (h *history) appendRecord() {
+	lane := h.random.IntN(len(h.openRecords))
+	if len(h.openRecords[lane]) == 0 {
+		h.clockLead.Add(int64(time.Second))
+		sold := historyReceipt{lane + 1, len(h.receipts) + 1, h.GetTime(), 1 + h.random.IntN(3), 100 + h.random.IntN(3)}
+		h.receipts, h.openRecords[lane] = append(h.receipts, sold), sold.formatRecords(h.format)
+	}
+	record, length := h.openRecords[lane][0], len(h.openRecords[lane][0])
+	if h.random.IntN(4) == 0 {
+		// What remains of a shorter one after a tear would be part of the next row's lane, and show nothing.
+		length = 2 + h.random.IntN(length-3)
+	}
+	h.appendText("journal", h.remainder+record[:length])
+	h.openRecords[lane], h.remainder = h.openRecords[lane][1:], record[length:]
+	h.hasReceipt = h.hasReceipt || length == len(record)
+}
+
+func (h *history) endReceipts() {
+	if text := h.remainder + strings.Join(slices.Concat(h.openRecords[:]...), ""); text != "" {
+		h.appendText("journal", text)
+	}
+	h.remainder, h.openRecords = "", [2][]string{}
+}
+
+func (h *history) createName() string {
+	h.fileCount++
+	return fmt.Sprint("journal.", h.fileCount)
+}
+
+func (h *history) restartJournal(text string) {
+	h.writeText("journal", text)
+	h.stampTimes(".")
+	h.isObserved, h.hasReceipt = false, false
+}
+
+func compressText(text string) string {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write([]byte(text)) // A buffer never fails.
+	writer.Close()
+	return compressed.String()
+}
+
+func (h *history) rotateJournal() {
+	if !h.isObserved {
+		return
+	}
+	h.endReceipts()
+	content, kindCount := h.readText("journal"), 5
+	if h.hasFaults {
+		kindCount++
+	}
+	kind, prolog := h.random.IntN(kindCount), h.prolog
+	h.steps = append(h.steps, fmt.Sprint("kind ", kind))
+	switch kind {
+	case 0:
+		h.moveFile("journal", h.getPath(h.createName()))
+	case 1:
+		h.moveFile("journal", filepath.Join(h.stateDirectory, "archived"))
+	case 2:
+		h.writeText(h.createName(), compressText(content))
+		h.requireSuccess(os.Remove(h.getPath("journal")))
+	case 3, 4:
+		h.writeText(h.createName(), content)
+		fallthrough
+	default: // The copy is outside the directory.
+		if h.random.IntN(2) == 0 && h.hasReadHeader() {
+			prolog = strings.Repeat("\x00", h.random.IntN(2)*len(content))
+		}
+	}
+	h.restartJournal(prolog)
+}
+
+// hasReadHeader reports whether the till may leave out the next header. A copy of a CSV file without one is unreadable.
+func (h *history) hasReadHeader() bool { return h.hasFaults || h.format != "csv" }
+
+func (h *history) stopRelay(kills bool) {
+	if h.isRunning && kills {
+		h.kill()
+	}
+	h.stop()
+	h.isRunning = false
+}
+
+func (h *history) startRelay() {
+	if !h.isRunning {
+		h.startWatcher()
+	}
+	h.isRunning = true
+}
+
+func (h *history) editMapping() {
+	edits := []string{"", "categories: {Oats: bread}\n", "categories: {milk: bread}\n"}
+	if h.hasFaults {
+		edits = append(edits, "receipt_scope: day\n", "receipt_scope: store\n", "receipt_scope: time\n")
+	}
+	h.stopRelay(false)
+	h.writeText(".mapping", mappingText+edits[h.random.IntN(len(edits))])
+	h.startRelay()
+}
+
+func (h *history) runStep() {
+	type step struct {
+		name   string
+		weight int
+		run    func()
+	}
+	steps := []step{
+		{"append", 20, h.appendRecord},
+		{"pause", 4, func() { h.sleep(time.Duration(h.random.IntN(1500)) * time.Millisecond) }},
+		{"idle", 4, func() { h.sleep(time.Duration(7+h.random.IntN(8)) * time.Second) }},
+		{"night", 1, func() { h.endReceipts(); h.clockLead.Add(int64(24 * time.Hour)) }},
+		{"rotate", 3, h.rotateJournal},
+		{"rewrite", 1, func() { h.writeText("journal", h.readText("journal")) }},
+		{"replace", 1, func() {
+			if h.isObserved {
+				h.writeText(".temporary", h.readText("journal"))
+				h.moveFile(".temporary", h.getPath("journal"))
+				h.isObserved = false
+			}
+		}},
+		{"edit mapping", 1, func() {
+			if !h.hasFaults {
+				h.sleep(3 * rotationDelay) // A restart makes a gap of a file that has left, and is not finished.
+			}
+			h.editMapping()
+		}},
+	}
+	if h.hasFaults {
+		steps = append(steps,
+			step{"stop", 1, func() { h.stopRelay(false) }},
+			step{"kill", 1, func() { h.stopRelay(true) }},
+			step{"start", 4, h.startRelay},
+			step{"crash in a commit", 1, func() { h.scheduleCrash(1 + h.random.IntN(3)) }},
+			step{"tear", 1, func() { h.remainder = "" }},
+			step{"gateway hangs", 1, func() { h.setCatalogFault(5*time.Second, nil) }},
+			step{"no catalog", 1, func() { h.setCatalogFault(0, errors.New("no gateway has replied")) }},
+			step{"gateway replies", 3, func() { h.setCatalogFault(0, nil) }})
+	}
+	var choices []step
+	for _, choice := range steps {
+		choices = append(choices, slices.Repeat([]step{choice}, choice.weight)...)
+	}
+	chosen := choices[h.random.IntN(len(choices))]
+	h.steps = append(h.steps, chosen.name+time.Now().UTC().Format(" 04:05.0"))
+	chosen.run()
+	synctest.Wait()
+	if h.hasCrashed() {
+		h.stopRelay(true)
+	}
+}
+
+// recordLines returns what a gateway would have: the cents of each second's transactions, and the days with a gap.
+func (h *history) recordLines() (centsByTime map[int64][]int64, isGap map[cell.Day]bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	centsByTime, isGap = map[int64][]int64{}, map[cell.Day]bool{}
+	linesByID := map[string][]byte{}
+	for _, line := range h.lines {
+		transaction, err := pos.Parse(line)
+		if first := linesByID[transaction.ID]; err != nil || first != nil {
+			var dated struct{ Time time.Time }
+			h.requireSuccess(json.Unmarshal(line, &dated))
+			day := h.getDay(dated.Time)
+			isGap[day] = isGap[day] || err != nil || !bytes.Equal(first, line)
+			continue
+		}
+		cents := int64(0)
+		for _, item := range transaction.Items {
+			cents += item.AmountCents
+		}
+		linesByID[transaction.ID] = line
+		centsByTime[transaction.Time.Unix()] = append(centsByTime[transaction.Time.Unix()], cents)
+	}
+	return centsByTime, isGap
+}
+
+func (f *fixture) getDay(instant time.Time) cell.Day {
+	day, _ := f.catalog.Stores[0].Calendar.GetSlot(instant)
+	return day
+}
+
+// checkReceipts requires that no receipt counts twice, and that each counts whole unless its day is a gap. Without
+// faults, no day may be a gap.
+func (h *history) checkReceipts() error {
+	centsByTime, isGap := h.recordLines()
+	for _, sold := range h.receipts {
+		saved, isFlagged := centsByTime[sold.time.Unix()], isGap[h.getDay(sold.time)]
+		isWhole := slices.Equal(saved, []int64{int64(sold.sumCents())})
+		savedCents := int64(0)
+		for _, cents := range saved {
+			savedCents += cents
+		}
+		if savedCents > int64(sold.sumCents()) || !isWhole && !isFlagged || isFlagged && !h.hasFaults {
+			return fmt.Errorf("receipt %d of %s has %d cents, and is saved with %v; its day is a gap: %t",
+				sold.number, sold.time.UTC(), sold.sumCents(), saved, isFlagged)
+		}
+	}
+	if h.pending != nil || h.GetTime().Sub(h.through) > 2*pollInterval {
+		return fmt.Errorf("the claim ends at %s, with the pending days %v", h.through, h.pending)
+	}
+	return nil
+}
+
+func runHistory(f *fixture, seed uint64, hasFaults bool) {
+	h := &history{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), hasFaults: hasFaults}
+	h.format = []string{"csv", "jsonl", "poslog"}[seed%3]
+	h.prolog = map[string]string{"csv": header, "poslog": "<?xml version=\"1.0\"?>\n<POSLog>\n"}[h.format]
+	h.idleTimeout, h.stepBytes = 0, []int64{0, 1500}[h.random.IntN(2)]
+	h.restartJournal(h.prolog)
+	h.startRelay()
+	for range 150 {
+		h.runStep()
+	}
+	h.endReceipts()
+	h.scheduleCrash(0)
+	h.setCatalogFault(0, nil)
+	h.startRelay()
+	h.sleep(3 * rotationDelay)
+	entries, err := os.ReadDir(h.directory)
+	h.requireSuccess(err)
+	for _, entry := range entries[1:] { // A rename ends each file but the mapping.
+		h.moveFile(entry.Name(), h.getPath(entry.Name()+".ended"))
+	}
+	h.sleep(3 * rotationDelay)
+	if err := h.checkReceipts(); err != nil {
+		h.Fatalf("%s: %v\nsteps: %s\n%s", h.format, err, strings.Join(h.steps, ", "), &h.log)
+	}
+}
+
+func TestEachReceiptCountsOnceOrItsDayIsAGap(t *testing.T) {
+	for _, hasFaults := range []bool{false, true} {
+		for seed := range uint64(*historyCount) {
+			t.Run(fmt.Sprintf("faults=%t/seed=%d", hasFaults, seed), func(t *testing.T) {
+				t.Parallel()
+				runFixture(t, func(f *fixture) { runHistory(f, seed, hasFaults) })
+			})
+		}
+	}
+}

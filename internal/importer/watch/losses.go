@@ -1,0 +1,217 @@
+package watch
+
+// Bytes can vanish unread: a truncation or a removal can follow a write within one poll, or while the relay is down.
+// Each such event is a loss, which becomes a gap unless another file turns out to be a copy.
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/storesum/storesum/internal/importer"
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
+)
+
+const (
+	// copyDelay bounds the time between a copy and the loss that it makes up for, in either order.
+	copyDelay = time.Minute
+	// exportLag is how long before its arrival a file's receipts can be, as those of a nightly export.
+	exportLag = 24 * time.Hour
+)
+
+// marker stands for a receipt of a file, or for the first bytes and the size of a file that has none.
+type marker struct {
+	Key      uint64 `json:"key"`
+	RowCount int    `json:"rows,omitzero"`
+	// copiedAt is when a later read last had it with at least RowCount rows, in a file of copySize bytes.
+	copiedAt time.Time
+	copySize int64
+	// owner is nil once the content is lost.
+	owner *watchedFile
+}
+
+// newReceiptMarker leaves out the seconds, which a spreadsheet drops.
+func newReceiptMarker(r *importer.JournalReceipt) *marker {
+	identity := fmt.Sprintln(r.Lane, receipt.ParseID(r.ID).Number, r.Time.Unix()/mapping.SecondsPerMinute)
+	return &marker{Key: xxh3.HashString(identity), RowCount: r.RowCount}
+}
+
+func newStatusMarker(status fileStatus) *marker {
+	return &marker{Key: status.HeadHash + uint64(status.Size)}
+}
+
+// areCopied reports whether there are markers, and a file of at least minSize bytes has had each of them since start.
+func areCopied(markers []*marker, start time.Time, minSize int64) bool {
+	return len(markers) > 0 && !slices.ContainsFunc(markers, func(m *marker) bool {
+		return m.copiedAt.Before(start) || m.copySize < minSize
+	})
+}
+
+// loss is content that may have vanished unsaved.
+type loss struct {
+	period
+	reason  string
+	foundAt time.Time
+	markers []*marker
+	// minSize is that of a copy that has the bytes that were listed but not read.
+	minSize int64
+}
+
+// markerIndex has the markers of the files and losses by key.
+type markerIndex map[uint64][]*marker
+
+func (index markerIndex) addMarkers(markers []*marker, owner *watchedFile) {
+	for _, added := range markers {
+		added.owner, index[added.Key] = owner, append(index[added.Key], added)
+	}
+}
+
+// replaceMarkers gives file markers, and keeps what is known of those that it already has.
+func (index markerIndex) replaceMarkers(file *watchedFile, markers []*marker) {
+	for position, added := range markers {
+		known := slices.IndexFunc(index[added.Key],
+			func(m *marker) bool { return m.owner == file && m.RowCount == added.RowCount })
+		if known >= 0 {
+			markers[position] = index[added.Key][known]
+		} else {
+			index.addMarkers(markers[position:position+1], file)
+		}
+	}
+	file.Markers = markers
+}
+
+// noteCopies records that file has the receipts of journal.
+func (index markerIndex) noteCopies(file *watchedFile, journal importer.Journal) {
+	size := file.Status.Size
+	if journal.IsArchive {
+		size = math.MaxInt64
+	}
+	noteCopy := func(found *marker) {
+		for _, original := range index[found.Key] {
+			if original.owner != file && found.RowCount >= original.RowCount {
+				original.copiedAt, original.copySize = time.Now(), max(size, original.copySize)
+			}
+		}
+	}
+	noteCopy(newStatusMarker(file.Status))
+	for position := range journal.Receipts {
+		noteCopy(newReceiptMarker(&journal.Receipts[position]))
+	}
+}
+
+// loseContent accounts for the content of file, which last had status, and vanished in file.Unread.
+func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool) {
+	lost := loss{
+		period: file.Pending.join(file.Unreadable), foundAt: time.Now(), markers: file.Markers,
+		reason: status.Name + " was truncated, rewritten or removed, and no file has a copy of its end",
+	}
+	if !wasRead || !file.Unreadable.isEmpty() {
+		lost.minSize = status.Size
+	}
+	// A till that wrote the file at once, and has not touched it since, writes it anew and does not append.
+	if !wasRead || file.IsAppended || file.isInterrupted || file.idleTime < dayEndMargin {
+		lost.period = lost.join(file.Unread)
+	}
+	if !file.IsAppended && (file.isInterrupted || !wasRead && file.Position.End == 0) {
+		lost.period = lost.include(file.Unread.First.Add(-exportLag))
+	}
+	if len(lost.markers) == 0 {
+		lost.markers = []*marker{newStatusMarker(status)}
+	}
+	w.markers.addMarkers(lost.markers, nil)
+	if !lost.isEmpty() {
+		w.losses = append(w.losses, lost)
+	}
+	file.fileRecord = fileRecord{
+		Status: file.Status, Position: file.Position.Truncate(), Unread: file.Unread, ListedAt: file.ListedAt,
+		Mapping: w.mappingHash, IsAppended: file.IsAppended, IsRotated: file.IsRotated,
+	}
+	if status.Name != file.Status.Name && file.listed.isPresent { // The inode can have been reused.
+		file.Position, file.IsAppended, file.IsRotated = importer.JournalPosition{}, false, false
+	}
+	file.problem, file.isChanged, file.isNew, file.nextReadAt = nil, true, true, time.Time{}
+}
+
+// checkUnobservedTime adds a loss if a file may have entered and left the directory between two listings. The
+// directory has changed, so that is possible if no file is new, or if files have stayed no longer before.
+func (w *Watcher) checkUnobservedTime(interval time.Duration, hasNewName bool) {
+	if interval > 0 && (!hasNewName || w.state.MinResidence > 0 && w.state.MinResidence <= interval+2*pollInterval) {
+		w.losses = append(w.losses, loss{
+			period: period{}.include(w.previousListingTime.Add(-exportLag), w.state.StoreTime),
+			reason: fmt.Sprintf("files may have left the directory in %s without a listing", interval.Round(time.Second)),
+		})
+	}
+}
+
+// settleLosses forgets the losses that have a copy, and reports those that can no longer get one.
+func (w *Watcher) settleLosses() error {
+	idleSince, isReading := time.Time{}, false
+	for _, file := range w.files {
+		isReading = isReading || file.isAwaited()
+		if file.listed.idleSince.After(idleSince) {
+			idleSince = file.listed.idleSince
+		}
+	}
+	var waiting []loss
+	gaps := map[period]string{}
+	for _, lost := range w.losses {
+		switch age := time.Since(lost.foundAt); {
+		case areCopied(lost.markers, lost.foundAt.Add(-copyDelay), lost.minSize):
+		case age < rotationDelay || age < copyDelay && time.Since(idleSince) < rotationDelay,
+			age < dayEndMargin && isReading:
+			waiting = append(waiting, lost)
+		default:
+			gaps[w.roundToDays(lost.period)] = lost.reason
+		}
+	}
+	for days, reason := range gaps {
+		if err := w.reportGap(days, reason); err != nil {
+			return err
+		}
+	}
+	w.losses = waiting
+	return nil
+}
+
+// roundToDays returns the starts of the first and last business days of p. A wrong clock can give a receipt any date,
+// so they are at most a year apart.
+func (w *Watcher) roundToDays(p period) period {
+	if p.isEmpty() {
+		return p
+	}
+	calendar := w.Options.Catalog.Stores[0].Calendar
+	first, _ := calendar.GetSlot(p.First)
+	last, _ := calendar.GetSlot(p.Last)
+	start, _ := calendar.GetDayBounds(max(first, last-mapping.DaysPerYear))
+	end, _ := calendar.GetDayBounds(last)
+	return period{}.include(start, end)
+}
+
+// encodeGaps returns the lines that make a gap of each business day of p.
+func (w *Watcher) encodeGaps(p period, cause string) (lines [][]byte) {
+	calendar, days := w.Options.Catalog.Stores[0].Calendar, w.roundToDays(p)
+	for start := days.First; !p.isEmpty() && !start.After(days.Last); {
+		lines = append(lines, importer.EncodeGapLine(cause, "", start))
+		day, _ := calendar.GetSlot(start)
+		_, start = calendar.GetDayBounds(day)
+	}
+	return lines
+}
+
+func (w *Watcher) reportGap(p period, reason string) error {
+	if p.isEmpty() {
+		return nil
+	}
+	// Each gap has its own id, since control totals can have ended an earlier one of that day.
+	lines, days := w.encodeGaps(p, fmt.Sprint(reason, w.state.SystemTime)), w.roundToDays(p)
+	if err := w.sink.SaveLines(lines); err != nil {
+		return err
+	}
+	w.Logger.Warn("a watched file makes days a gap",
+		"first_day_start", days.First, "day_count", len(lines), "error", reason)
+	return nil
+}

@@ -1,0 +1,245 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/storesum/storesum/internal/importer"
+	"github.com/storesum/storesum/internal/importer/mapping"
+)
+
+const (
+	// The pause before a file's next read is idleFactor times the duration of its last, unless that left a remainder.
+	idleFactor = 9
+	// rotationDelay lets a till that still has a renamed file open finish its receipt.
+	rotationDelay = 5 * time.Second
+	// gapDelay is how long a file that stays cut or unreadable holds back the claim, as a till that is off for the night.
+	gapDelay = 24 * time.Hour
+	// dayEndMargin is the least idle time of a file that its day's close finishes, and precedes that close.
+	dayEndMargin = time.Hour
+	// maxWriteTime is how long a till takes to write a file at once.
+	maxWriteTime = time.Minute
+)
+
+// isAwaited reports whether the file's content is yet to be compared with that of other files.
+func (f *watchedFile) isAwaited() bool { return !f.Unread.isEmpty() && (f.isNew || f.hasMore) }
+
+// withHandle opens a file that the lister does not hold open.
+func (w *Watcher) withHandle(file *watchedFile, use func(*os.File) error) error {
+	if file.listed.handle != nil {
+		return use(file.listed.handle)
+	}
+	handle, err := w.lister.openFile(file.Status.Name, file.id)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	return use(handle)
+}
+
+// advanceFile reads the next part of file if that is due, and finishes it once nothing can be added to it. It returns
+// only the errors of saving. Those of the content go to file.problem.
+func (w *Watcher) advanceFile(ctx context.Context, file *watchedFile) error {
+	w.applyMapping(file)
+	if file.IsFinished && file.Unread.isEmpty() {
+		file.IsRotated = false
+		return nil
+	}
+	state, unsaved := w.getJournalState(file), file.Pending.join(file.Unreadable)
+	mayReadOtherwise := state != file.readState || file.readRevision != w.Options.Catalog.Revision
+	if !file.Unread.isEmpty() || !unsaved.isEmpty() && mayReadOtherwise {
+		start := time.Now()
+		if start.Before(file.nextReadAt) {
+			return nil
+		}
+		err := w.readFile(ctx, file, state)
+		if err != nil || !file.hasMore {
+			file.nextReadAt = time.Now().Add(min(idleFactor*time.Since(start), maxWriteTime))
+		}
+		w.applyMapping(file)
+		if err != nil || !file.Unread.isEmpty() {
+			return err
+		}
+		state, unsaved = file.readState, file.Pending.join(file.Unreadable)
+	}
+	if state == importer.JournalGrowing || state == importer.JournalIdle && !unsaved.isEmpty() {
+		return nil
+	}
+	if err := w.reportGap(unsaved, cmp.Or(file.problem, errors.New(file.Status.Name+" is cut")).Error()); err != nil {
+		return err
+	}
+	file.HasGap, file.IsAppended = file.HasGap || !unsaved.isEmpty(), file.IsAppended && !file.IsRotated
+	file.IsFinished, file.IsRotated, file.Pending, file.Unreadable, file.isChanged = true, false, period{}, period{}, true
+	return nil
+}
+
+// getIdleTime ends at the listing, which is all that shows the file to be idle.
+func (w *Watcher) getIdleTime(file *watchedFile) time.Duration {
+	return w.listedAt.Sub(file.listed.idleSince)
+}
+
+// applyMapping makes a corrected mapping read a file again. Saved receipts are never read again under other ids.
+// It waits for a read of the file's last change, since only the old position shows that its content was replaced.
+func (w *Watcher) applyMapping(file *watchedFile) {
+	if file.Mapping == w.mappingHash || file.Mapping != 0 && !file.Unread.isEmpty() {
+		return
+	}
+	if file.Mapping != 0 && (!file.IsFinished || file.HasGap) {
+		if file.Scheme == 0 || file.Scheme == w.scheme {
+			file.Position = file.Position.Rewind()
+		}
+		file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
+	}
+	file.Mapping, file.isChanged = w.mappingHash, true
+}
+
+// getJournalState takes a file for idle once no till can still be writing a receipt: the close of its day is near.
+func (w *Watcher) getJournalState(file *watchedFile) importer.JournalState {
+	idleTime := w.getIdleTime(file)
+	switch {
+	case file.IsFinished, idleTime >= max(gapDelay, w.IdleTimeout), file.IsRotated && idleTime >= rotationDelay:
+		return importer.JournalClosed
+	case idleTime >= rotationDelay && file.Unread.isEmpty() && w.isClosing(file.Pending):
+		return importer.JournalIdle
+	case idleTime < cmp.Or(w.IdleTimeout, dayEndMargin), w.IdleTimeout == 0 && !file.Unread.isEmpty():
+		return importer.JournalGrowing
+	case w.IdleTimeout != 0, file.Pending.isEmpty():
+		return importer.JournalIdle
+	}
+	calendar, delay := w.Options.Catalog.Stores[0].Calendar, w.Options.Catalog.GetLateWindow()-dayEndMargin
+	day, _ := calendar.GetSlot(file.Pending.Last)
+	if _, dayEnd := calendar.GetDayBounds(day); w.state.StoreTime.Before(dayEnd.Add(max(delay, dayEndMargin))) {
+		return importer.JournalGrowing
+	}
+	return importer.JournalIdle
+}
+
+func (w *Watcher) readJournal(
+	ctx context.Context, file *watchedFile, state importer.JournalState,
+) (journal importer.Journal, err error) {
+	if file.LegacySize > 0 && !file.IsFinished {
+		state = importer.JournalGrowing
+	}
+	size := cmp.Or(file.LegacySize, file.Status.Size)
+	err = w.withHandle(file, func(handle *os.File) error {
+		input := io.NewSectionReader(handle, 0, size)
+		journal, err = importer.ReadJournal(ctx, input, importer.JournalRequest{
+			Options: w.Options, Path: file.Status.Name, Position: file.Position, Now: w.state.StoreTime,
+			State: state, StepBytes: w.stepBytes,
+		})
+		if info, statError := handle.Stat(); statError == nil && info.Size() < size {
+			return fs.ErrNotExist // It has been truncated since the listing.
+		}
+		return err
+	})
+	return journal, err
+}
+
+// readFile saves the whole receipts of the next part of file.
+func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state importer.JournalState) error {
+	journal, err := w.readJournal(ctx, file, state)
+	if errors.Is(err, importer.ErrJournalReplaced) {
+		file.Unread = file.Unread.include(w.previousListingTime, w.sink.GetTime()) // It can follow the listing.
+		w.loseContent(file, file.readStatus, true)
+		state = importer.JournalGrowing
+		journal, err = w.readJournal(ctx, file, state)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrClosed) { // The next listing shows what has happened.
+		file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
+		file.nextReadAt = time.Now().Add(pollInterval)
+		return nil
+	}
+	before := file.fileRecord
+	if err != nil {
+		w.noteUnreadable(file, err)
+	} else {
+		if err := w.saveReceipts(file, journal.Receipts, file.LegacySize > 0); err != nil {
+			return err
+		}
+		w.noteProgress(file, journal)
+	}
+	file.readRevision, file.readState, file.isInterrupted = w.Options.Catalog.Revision, state, false
+	file.hasMore, file.isNew, file.readStatus = err == nil && journal.HasMore, false, file.Status
+	switch {
+	case file.hasMore:
+	case file.LegacySize > 0:
+		file.LegacySize, file.hasMore = 0, true
+	default:
+		file.Unread = period{}
+	}
+	if file.IsFinished { // The same bytes are saved or a gap already.
+		file.Pending, file.Unreadable = period{}, period{}
+	}
+	unsaved, wasUnsaved := file.Pending.join(file.Unreadable), before.Pending.join(before.Unreadable)
+	file.isDeferred = true
+	file.isChanged = file.isChanged || w.roundToDays(unsaved) != w.roundToDays(wasUnsaved) ||
+		file.Scheme != before.Scheme || file.LegacySize != before.LegacySize
+	return nil
+}
+
+// noteUnreadable keeps the earliest time that the file can lack. Its pending receipts can no longer be finished.
+func (w *Watcher) noteUnreadable(file *watchedFile, err error) {
+	file.problem = fmt.Errorf("%s: %s", file.Status.Name, strings.TrimPrefix(err.Error(), file.Status.Name+": "))
+	file.Unreadable = file.Unreadable.join(file.Pending).join(file.Unread)
+	if !file.Unread.isEmpty() {
+		file.Unreadable = file.Unreadable.include(file.Unread.First.Add(-exportLag))
+	}
+	file.Pending = period{}
+}
+
+// noteProgress follows the saving of journal.
+func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal) {
+	if file.Position.End == 0 {
+		file.filledAt = time.Now()
+	} else if journal.Next.End > file.Position.End && !file.hasMore && time.Since(file.filledAt) >= maxWriteTime {
+		file.IsAppended = true
+	}
+	w.markers.noteCopies(file, journal)
+	var markers []*marker
+	var times period
+	var last *importer.JournalReceipt
+	isCut := false
+	file.Pending = period{}
+	for index := range journal.Receipts {
+		r := &journal.Receipts[index]
+		if r.IsUndated {
+			isCut = isCut || r.MayGrow
+			continue
+		}
+		instant := r.Time
+		if r.RejectionCode != "" && instant.Sub(w.state.StoreTime).Abs() > mapping.DaysPerYear*24*time.Hour {
+			instant = w.state.StoreTime // The till's clock is wrong.
+		}
+		times = times.include(instant)
+		if r.MayGrow && !w.isSaved(r) {
+			file.Pending, markers = file.Pending.include(instant), append(markers, newReceiptMarker(r))
+		}
+		if r.ID != "" && (last == nil || r.Offset > last.Offset) {
+			last = r
+		}
+	}
+	if last != nil {
+		w.markers.replaceMarkers(file, append(markers, newReceiptMarker(last)))
+	}
+	// A cut file can lack receipts of any time from that of its latest part on.
+	switch hasGrown := journal.Next.End > file.Position.End; {
+	case !isCut && (!journal.HasPartialRecord || journal.HasMore):
+		file.Unreadable = period{}
+	case !isCut && hasGrown && !times.isEmpty() && !file.Unread.isEmpty():
+		file.Unreadable = times.include(file.Unread.Last)
+	case file.Position.End == 0 && !file.IsAppended && !file.Unread.isEmpty():
+		file.Unreadable = file.Unreadable.join(file.Unread).include(file.Unread.First.Add(-exportLag))
+	default:
+		file.Unreadable = file.Unreadable.join(file.Unread).join(times)
+	}
+	file.Position, file.problem = journal.Next, nil
+}

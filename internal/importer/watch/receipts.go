@@ -1,0 +1,207 @@
+package watch
+
+// A receipt is compared with the saved ones as an import compares it with a gateway's. Only its number and time make it
+// a repeat. A resemblance under another id makes a gap.
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/storesum/storesum/internal/importer"
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
+)
+
+const (
+	// maxBatchBytes fits the smallest outbox.
+	maxBatchBytes = 256 << 10
+	// Two time zones differ by a multiple of zoneStep, up to maxZoneShift.
+	zoneStep, maxZoneShift = 15 * time.Minute, 19 * time.Hour
+	// mixedScheme is the scheme of a file whose receipts were saved under several.
+	mixedScheme = math.MaxUint32
+)
+
+// hashScheme hashes the keys of m that determine the id and time of a receipt. The result is not 0 or mixedScheme.
+func hashScheme(m *mapping.Mapping) uint32 {
+	m = cmp.Or(m, &mapping.Mapping{})
+	values := []string{cmp.Or(m.ReceiptScope, mapping.ScopeLaneDay), m.TimeZone, m.DateOrder}
+	for _, key := range mapping.ColumnKeys[mapping.ColumnLane:mapping.IdentityColumnCount] {
+		values = append(values, mapping.NormalizeName(m.Columns[key]))
+	}
+	return uint32(xxh3.HashString(fmt.Sprintf("%q", values))%(mixedScheme-1)) + 1
+}
+
+// hashSecret keeps a fingerprint from confirming a guess of a shopper id or an amount.
+func (w *Watcher) hashSecret(text []byte) uint64 {
+	hash := hmac.New(sha256.New, w.Key)
+	hash.Write([]byte("storesum watched receipt 1"))
+	hash.Write(text)
+	return binary.LittleEndian.Uint64(hash.Sum(nil))
+}
+
+func (w *Watcher) buildFingerprint(r *importer.JournalReceipt) fingerprint {
+	content := w.hashSecret(bytes.Join(r.Lines, nil))
+	built := fingerprint{UnixTime: r.Time.Unix(), Number: content, ID: content, Content: content}
+	if r.Number == "" || r.RejectionCode != "" {
+		return built
+	}
+	built.Number, built.ID = w.hashSecret([]byte(r.Number)), w.hashSecret([]byte(r.ID))
+	built.Totals, built.Scheme, built.LacksSeconds = w.hashSecret(fmt.Append(nil, r.Totals)), w.scheme, r.LacksSeconds
+	built.Reading = uint32(w.mappingHash + w.Options.Catalog.Revision)
+	if r.Lane != "" {
+		built.Lane = uint32(w.hashSecret([]byte(r.Lane))) | 1
+	}
+	return built
+}
+
+// compareReceipt reports whether the receipt of current is saved, or else the saved one that it may repeat under
+// another id. The gateway compares the copies that have one id.
+func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint) (isSaved bool, similar *fingerprint) {
+	for _, saved := range w.fingerprints.listByNumber(current.Number, r.Time) {
+		isSameLane := saved.Lane == current.Lane || saved.Lane == 0 || current.Lane == 0
+		isSameSecond, hasSameTotals := saved.UnixTime == current.UnixTime, saved.Totals == current.Totals
+		switch {
+		case saved.ID == current.ID && saved.Content == current.Content:
+			return saved.IsSaved, nil
+		case !isSameLane || !mapping.CanBeSameTime(saved.getTime(), r.Time):
+		case saved.ID == current.ID && len(r.Lines) > 0:
+			isSaved = isSaved || saved.IsSaved && hasSameTotals && (saved.Reading != current.Reading || !isSameSecond)
+		case !isSameSecond && !saved.LacksSeconds && !current.LacksSeconds && saved.ID != current.ID:
+		case saved.IsSaved && hasSameTotals:
+			isSaved = true
+		default:
+			similar = &saved
+		}
+	}
+	if isSaved {
+		return true, nil
+	} else if similar != nil || !w.state.HasOtherSchemes {
+		return false, similar
+	}
+	for _, instant := range r.PossibleTimes {
+		candidates := slices.Concat(w.fingerprints.listByTime(instant), w.fingerprints.listByNumber(current.Number, instant))
+		for _, saved := range candidates {
+			shift := saved.getTime().Sub(instant).Round(zoneStep)
+			if saved.Scheme != current.Scheme && saved.ID != current.ID && saved.Totals == current.Totals &&
+				shift.Abs() <= maxZoneShift && mapping.CanBeSameTime(saved.getTime(), instant.Add(shift)) &&
+				(shift == 0 || saved.Lane == current.Lane || saved.Lane == 0 || current.Lane == 0) {
+				return false, &saved
+			}
+		}
+	}
+	return false, nil
+}
+
+// listRenamedOriginals returns the receipts that r may void or return, and that another scheme has given other ids.
+func (w *Watcher) listRenamedOriginals(r *importer.JournalReceipt) (originals []fingerprint) {
+	if !w.state.HasOtherSchemes || r.Number == "" {
+		return nil
+	}
+	for _, id := range slices.Compact(slices.Clone(r.OriginalIDs)) {
+		key, idHash := receipt.ParseID(id), w.hashSecret([]byte(id))
+		searched := period{r.Time.AddDate(0, 0, -w.Options.Catalog.CorrectionWindowDays), r.Time}
+		if day, hasDay := key.GetDay(); hasDay {
+			searched = period{day.Time(), day.Time()}
+		}
+		var candidates []fingerprint
+		for instant := searched.First; !instant.After(searched.Last); instant = instant.AddDate(0, 0, 1) {
+			candidates = append(candidates, w.fingerprints.listByNumber(w.hashSecret([]byte(key.Number)), instant)...)
+		}
+		if !slices.ContainsFunc(candidates, func(saved fingerprint) bool { return saved.ID == idHash }) {
+			originals = append(originals,
+				slices.DeleteFunc(candidates, func(saved fingerprint) bool { return saved.Scheme == w.scheme })...)
+		}
+	}
+	return originals
+}
+
+// isSaved reports whether r, as it is now, needs no line.
+func (w *Watcher) isSaved(r *importer.JournalReceipt) bool {
+	isSaved, _ := w.compareReceipt(r, w.buildFingerprint(r))
+	return isSaved
+}
+
+// selectNewLines returns what to save for a whole receipt, and the fingerprint of those lines.
+func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, current fingerprint, problem string) {
+	current = w.buildFingerprint(&r)
+	isSaved, similar := w.compareReceipt(&r, current)
+	if similar != nil {
+		r.RejectionCode, r.Lines = receipt.CodeConflict, [][]byte{importer.EncodeGapLine(r.ID, "", r.Time)}
+		if similar.UnixTime != r.Time.Unix() {
+			r.Lines = append(r.Lines, importer.EncodeGapLine(r.ID, "", similar.getTime()))
+		}
+		current = w.buildFingerprint(&r)
+		isSaved, _ = w.compareReceipt(&r, current)
+	}
+	switch {
+	case isSaved:
+		return nil, current, ""
+	case similar != nil:
+		return r.Lines, current, "it may repeat a saved receipt under another id, or as a cancelled one"
+	case r.RejectionCode != "":
+		return r.Lines, current, "it is rejected as " + r.RejectionCode + "; storesum import --dry-run gives the reason"
+	}
+	for _, original := range w.listRenamedOriginals(&r) {
+		r.Lines = append(r.Lines, importer.EncodeGapLine(r.ID, "", original.getTime()))
+		problem = "it may void or return a receipt that an earlier mapping saved under another id"
+	}
+	return r.Lines, current, problem
+}
+
+// saveReceipts saves those of receipts that are whole and new. With isLegacy it only takes their fingerprints.
+func (w *Watcher) saveReceipts(file *watchedFile, receipts []importer.JournalReceipt, isLegacy bool) error {
+	var batch [][]byte
+	var entries []fingerprint
+	batchBytes := 0
+	for index, r := range receipts {
+		lines, entry, problem := [][]byte(nil), fingerprint{}, ""
+		if !r.MayGrow {
+			lines, entry, problem = w.selectNewLines(r)
+			file.HasGap = file.HasGap || r.RejectionCode != ""
+		}
+		if !r.MayGrow && r.RejectionCode == "" {
+			file.Scheme = cmp.Or(file.Scheme, w.scheme)
+			if file.Scheme != w.scheme {
+				file.Scheme = mixedScheme
+			}
+		}
+		if problem != "" && !isLegacy {
+			w.Logger.Warn("a receipt makes its day a gap", "file", file.Status.Name, "line", r.FileLine, "error", problem)
+		}
+		if len(lines) > 0 && r.IsUndated { // It is of some time at which the file had bytes that were not read.
+			lines = append(lines, w.encodeGaps(file.Unreadable.join(file.Unread), fmt.Sprint(entry.Content))...)
+		}
+		if len(lines) > 0 {
+			w.fingerprints.putEntry(entry)
+			batch, entries = append(batch, lines...), append(entries, entry)
+			for _, line := range lines {
+				batchBytes += len(line)
+			}
+		}
+		if batchBytes < maxBatchBytes && index < len(receipts)-1 || batch == nil {
+			continue
+		}
+		err := w.fingerprints.writeFiles()
+		if err == nil && !isLegacy {
+			err = w.sink.SaveLines(batch)
+		}
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			entry.IsSaved = true
+			w.fingerprints.putEntry(entry)
+		}
+		batch, entries, batchBytes = nil, nil, 0
+	}
+	return w.fingerprints.writeFiles()
+}
