@@ -46,7 +46,7 @@ type Node[V Value[V]] struct {
 	reportCount uint64
 	// isRecovered means that the node is ready under every later record (K2).
 	isRecovered bool
-	// isRecordRecovered means that hasMergedMajority has held under the present record.
+	// isRecordRecovered means that hasMergedHalf has held under the present record.
 	isRecordRecovered bool
 	// sentReport is the report that every peer has been sent.
 	sentReport     Report

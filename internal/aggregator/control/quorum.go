@@ -6,7 +6,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// With five members or more, a node recovers from a ready majority. An exclusion then only records who is silent.
+// With five members or more, a node recovers from a ready half. An exclusion then only records who is silent.
 //
 // Invariant K6: two votes count together only if each report names the incarnation of the other. A node names only one
 // that has echoed its nonce, and draws a new nonce when it sees another. So each voter of a quorum had voted before it
@@ -65,9 +65,10 @@ func (n *Node[V]) hasVotes(hasVoted func(*peer) bool) bool {
 		(!n.hasQuorumRecovery() || n.isMajority(1+len(dropUnconfirmed(n.listVoters(hasVoted)))))
 }
 
-// hasMergedMajority reports whether this node holds the votes of a ready majority under its record. That shares a voter
-// with each quorum in which an earlier incarnation has voted, and by K6 and K2 that voter holds the vote.
-func (n *Node[V]) hasMergedMajority() bool {
+// hasMergedHalf reports whether this node holds the votes of ready peers under its record that are at least half of the
+// members. They share a voter with each quorum in which an earlier incarnation has voted, and by K6 and K2 that voter
+// holds the vote.
+func (n *Node[V]) hasMergedHalf() bool {
 	isMerged := func(p *peer) bool { return p.isConfirmed() && n.hasJoinedVote(p) }
-	return n.hasQuorumRecovery() && n.isMajority(len(n.listVoters(isMerged)))
+	return n.hasQuorumRecovery() && 2*len(n.listVoters(isMerged)) >= len(n.value.ListMembers())
 }

@@ -46,7 +46,7 @@ func (n *Node[V]) finishRequests() { n.requests = slices.DeleteFunc(n.requests, 
 //
 // Invariant K4: an acknowledged value is installed on a majority of the members. So a node that hears from a majority
 // learns of it, without a round. The wait for the other responsive nodes only makes the edit take effect everywhere.
-// A change can end an exclusion (K3), so it also waits until the silent voters are excluded again: its caller may
+// A change also waits until the members that have fallen silent meanwhile are excluded: its caller may
 // restart a node next, which would otherwise have no vote until they return.
 func (n *Node[V]) finishRequest(r *request[V]) bool {
 	now := n.GetTime()

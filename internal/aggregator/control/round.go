@@ -8,7 +8,7 @@ import (
 const (
 	// maxBackoff bounds the random delay after which a preempted proposer starts again.
 	maxBackoff = 400 * time.Millisecond
-	// roundTimeout is how long a node leaves the maintenance to a peer that has started a round.
+	// roundTimeout is how long a node defers to a peer that has started a round, which takes two round trips.
 	roundTimeout = time.Second
 	// maintenanceStagger separates the voters' first attempts at the same maintenance.
 	maintenanceStagger = 50 * time.Millisecond
@@ -19,7 +19,7 @@ type round struct {
 	ballot Ballot // Zero without an attempt in progress.
 	// retryAt is the earliest start of a round for a request, and maintenanceAt of one without a request.
 	retryAt, maintenanceAt time.Duration
-	// seenPromise is the last promise that has postponed the maintenance.
+	// seenPromise is the last promise to which this node has deferred.
 	seenPromise Ballot
 }
 
@@ -56,6 +56,7 @@ func (n *Node[V]) isRoundDue() bool {
 	if n.round.seenPromise != n.state.Promised {
 		n.round.seenPromise = n.state.Promised
 		n.postponeMaintenance(roundTimeout)
+		n.round.retryAt = n.GetTime() + roundTimeout + n.drawBackoff() // The round's record ends the wait.
 	} else if !needsExclusion && !n.state.hasProposal() {
 		n.postponeMaintenance(0)
 	}
@@ -88,7 +89,11 @@ func (n *Node[V]) startRound() bool {
 }
 
 func (n *Node[V]) abandonRound() {
-	n.round.ballot, n.round.retryAt = Ballot{}, n.GetTime()+time.Duration(n.GetRandom()%uint64(maxBackoff))
+	n.round.ballot, n.round.retryAt = Ballot{}, n.GetTime()+n.drawBackoff()
+}
+
+func (n *Node[V]) drawBackoff() time.Duration {
+	return time.Duration(n.GetRandom() % uint64(maxBackoff))
 }
 
 // propose follows a quorum's promise. If no member of it has accepted a proposal, then the record had no successor when

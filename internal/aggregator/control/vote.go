@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -55,7 +54,7 @@ func (n *Node[V]) joinVotes() {
 		isHeld := p.report.Record.Compare(n.state.Record) < 0 || n.sharesRecord(p) && n.hasJoinedVote(p)
 		p.isMerged = p.isMerged || isHeld && p.isConfirmed()
 	}
-	n.isRecordRecovered = n.isRecordRecovered || !n.isRecovered && n.hasMergedMajority()
+	n.isRecordRecovered = n.isRecordRecovered || !n.isRecovered && n.hasMergedHalf()
 	n.isRecovered = n.isRecovered || n.isReady() && !n.state.hasProposal()
 }
 
@@ -81,12 +80,21 @@ func (n *Node[V]) saveVote(vote Vote) bool {
 //
 // Invariant K2: a ready node holds every vote that an earlier incarnation of it cast under its record. A disk can be
 // old without looking it, so it proves nothing. But each vote was first saved by its proposer, which is a voter, and
-// this node has since merged the state of every voter, or of a ready majority (K6). If none of them had a proposal, the
+// this node has since merged the state of every voter, or of a ready half (K6). Of an even number of members, a quorum
+// has two that have lost nothing, so under K6 all voters but one are enough too. If none of them had a proposal, the
 // record had no successor when this process started, so no earlier incarnation can have voted under a later record
 // (isRecovered).
 func (n *Node[V]) isReady() bool {
-	isAwaited := func(p *peer) bool { return !p.isMerged && n.isVoter(p.id) }
-	return n.isRecovered || n.isRecordRecovered || !slices.ContainsFunc(n.peers, isAwaited)
+	if n.isRecovered || n.isRecordRecovered {
+		return true
+	}
+	awaitedCount := 0
+	for _, p := range n.peers {
+		if !p.isMerged && n.isVoter(p.id) {
+			awaitedCount++
+		}
+	}
+	return awaitedCount == 0 || awaitedCount == 1 && n.hasQuorumRecovery() && len(n.value.ListMembers())%2 == 0
 }
 
 // restartRecovery asks every peer again, because one is recovering too. That one may be a proposer that has lost its

@@ -97,13 +97,24 @@ func (r *Register) buildSuccessor(current *Value, update *signed.Update) (*Value
 	case current.Snapshot.Includes(snapshot):
 		return current, nil
 	case snapshot.HeadHash() == current.Snapshot.HeadHash():
-		return current.buildAdoption(snapshot, 0)
+		return r.continueExclusions(current.buildAdoption(snapshot, 0))
 	}
 	next, err := newSignedValue(snapshot, nil)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = current.checkEdit(next)
 	}
-	return next, current.checkEdit(next)
+	return r.continueExclusions(next, err)
+}
+
+// continueExclusions returns next with the exclusions in force, unless err is set. Otherwise a member that crashed
+// before they were committed again would wait for a silent one. A signed value needs a further revision for them.
+func (r *Register) continueExclusions(next *Value, err error) (*Value, error) {
+	excludedIDs := r.GetStatus().ExcludedIDs
+	if err != nil || len(excludedIDs) == 0 {
+		return next, err
+	}
+	revision := max(next.version.Revision, next.version.HeaderRevision+1)
+	return newSignedValue(next.Snapshot, &unsignedPart{revision, next.Catalog.Placement, excludedIDs})
 }
 
 // checkEdit checks a value that directly follows v.

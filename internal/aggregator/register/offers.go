@@ -77,7 +77,7 @@ func (r *Register) advanceOffers() {
 	joined, err := signed.Join(current.Snapshot, union)
 	var next *Value
 	if err == nil {
-		next, err = current.buildAdoption(joined, 0)
+		next, err = r.continueExclusions(current.buildAdoption(joined, 0))
 	}
 	a.nextAttempt = time.Now().Add(adoptionInterval + rand.N(adoptionInterval))
 	switch {

@@ -50,7 +50,7 @@ var plantedHandoverBugs = []plantedBug{
 }
 
 var plantedRegisterBugs = []plantedBug{
-	{"a restarted node votes at once", "../control/vote.go", "!p.isMerged && n.isVoter(p.id)", "false"},
+	{"a restarted node votes at once", "../control/vote.go", "!p.isMerged && n.isVoter(p.id)", "p == nil"},
 	{"recovery counts a delayed report", "../control/vote.go", " && p.isConfirmed()", ""},
 	{"a proposer ignores an accepted proposal", "../control/round.go", "if !vote.hasProposal() {", "if true {"},
 	{"a proposer skips the promises", "../control/round.go", "n.hasVotes(hasPromised)", "hasPromised != nil"},

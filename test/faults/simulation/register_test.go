@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,13 +42,16 @@ func (w *registerWorld) getNode(id string) *registerNode { return w.nodes[id[0]-
 
 func (w *registerWorld) drawNode() *registerNode { return w.nodes[w.random.IntN(len(w.nodes))] }
 
-func newRegisterWorld(seed uint64) *registerWorld {
+func newRegisterWorld(seed uint64) *registerWorld { return newSizedRegisterWorld(seed, 3, 3, 4, 5) }
+
+// newSizedRegisterWorld has one spare beside one of memberCounts.
+func newSizedRegisterWorld(seed uint64, memberCounts ...int) *registerWorld {
 	w := &registerWorld{
 		scheduler: newScheduler(rand.New(rand.NewPCG(seed, 2))), isIntact: true, isEditing: true,
 		highestInstalled: map[string]control.Version{},
 	}
-	memberCount := []int{3, 3, 4, 5}[w.random.IntN(4)]
-	ids := []string{"a", "b", "c", "d", "e", "f"}[:memberCount+1]
+	memberCount := memberCounts[w.random.IntN(len(memberCounts))]
+	ids := strings.Split("abcdefghij", "")[:memberCount+1]
 	w.backup = w.buildSignedChild(&modelCatalog{headers: new(big.Int), nodeIDs: ids, memberIDs: ids[:memberCount]})
 	w.newest.Version = w.backup.version
 	w.committed = map[string]bool{fmt.Sprint(w.newest): true}
@@ -189,10 +193,15 @@ func (w *registerWorld) requireEdit(goal string) {
 	w.runUntilTrue(goal, func() bool { return w.counts["edit"] > count })
 }
 
-func runRegisterSeed(seed uint64) *scheduler {
-	w := newRegisterWorld(seed)
+func runRegisterSeed(seed uint64) *scheduler { return newRegisterWorld(seed).runFaults() }
+
+func (w *registerWorld) runFaults() *scheduler {
 	w.drawNetworkRates()
 	w.saveFaultRate = []float64{0, 0.02, 0.05, 0.15}[w.random.IntN(4)]
+	if len(w.nodes) > 7 { // Each round has more saves, whose faults would start more edits than they end.
+		w.saveFaultRate /= 3
+		w.eventLimit *= 3 // Reports grow with the square of the node count.
+	}
 	w.scheduleRepeatedly(500*time.Millisecond<<w.random.IntN(3), w.injectFault)
 	w.scheduleRepeatedly(8*time.Second, w.recoverForks)
 	w.runUntil(faultDuration)

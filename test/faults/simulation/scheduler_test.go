@@ -49,16 +49,20 @@ type scheduler struct {
 	random              *rand.Rand
 	now                 time.Duration
 	events              eventQueue
+	eventLimit          int
 	eventCount          int
 	isHealed            bool
 	lossRate, delayRate float64
+	minLatency          time.Duration               // Of a message.
 	cutUntil            map[[2]string]time.Duration // By sender and receiver.
 	counts              map[string]int
 	failure             error
 }
 
 func newScheduler(random *rand.Rand) *scheduler {
-	return &scheduler{random: random, cutUntil: map[[2]string]time.Duration{}, counts: map[string]int{}}
+	return &scheduler{
+		random: random, eventLimit: maxEventCount, cutUntil: map[[2]string]time.Duration{}, counts: map[string]int{},
+	}
 }
 
 func (s *scheduler) drawNetworkRates() {
@@ -97,7 +101,7 @@ func (s *scheduler) sendMessage(from, to string, deliver func()) {
 	if !s.isHealed && (s.now < s.cutUntil[[2]string{from, to}] || s.random.Float64() < s.lossRate) {
 		return
 	}
-	s.schedule(s.drawLatency(), deliver)
+	s.schedule(s.minLatency+s.drawLatency(), deliver)
 	if !s.isHealed && s.random.Float64() < s.lossRate {
 		s.schedule(s.drawDuration(3*time.Second), deliver)
 	}
@@ -121,8 +125,8 @@ func (s *scheduler) runUntil(deadline time.Duration) {
 		next := heap.Pop(&s.events).(event)
 		s.now = next.time
 		next.run()
-		if s.eventCount > maxEventCount {
-			s.reportFailure("livelock: more than %d events", maxEventCount)
+		if s.eventCount > s.eventLimit {
+			s.reportFailure("livelock: more than %d events", s.eventLimit)
 		}
 	}
 }

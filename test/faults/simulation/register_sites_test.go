@@ -1,0 +1,56 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRegisterHoldsWithSixAndNineMembers(t *testing.T) {
+	runFewerSeeds(t, func(seed uint64) *scheduler { return newSizedRegisterWorld(seed, 6, 6, 6, 9).runFaults() },
+		"edit", "placement change", "member excluded", "old disk", "total loss")
+}
+
+func newHealthyRegisterWorld(seed uint64, memberCounts ...int) *registerWorld {
+	w := newSizedRegisterWorld(seed, memberCounts...)
+	w.isHealed, w.isEditing = true, false
+	w.runUntilTrue("convergence", w.isConverged)
+	return w
+}
+
+func TestRegisterCommitsAfterRestartsBesideDeadMembers(t *testing.T) {
+	// Each has the number of members, of those that are dead, and of those that then restart together.
+	cases := [][3]int{{6, 2, 1}, {6, 1, 2}, {6, 1, 5}, {9, 3, 1}, {9, 1, 3}}
+	runFewerSeeds(t, func(seed uint64) *scheduler {
+		counts := cases[seed%uint64(len(cases))]
+		w := newHealthyRegisterWorld(seed, counts[0])
+		order := w.random.Perm(counts[0])
+		for _, index := range order[:counts[1]] {
+			w.nodes[index].process = nil
+		}
+		w.runUntil(w.now + w.drawDuration(maxOutage))
+		for _, index := range order[counts[1]:][:counts[2]] {
+			w.nodes[index].process = nil
+			w.nodes[index].startProcess()
+		}
+		w.requireEdit("edit after the restarts")
+		return w.scheduler
+	}, "edit")
+}
+
+// Each command reads from several members at once, and the reads that it abandons still run.
+func TestConcurrentReadsFinishAtDistantSites(t *testing.T) {
+	runFewerSeeds(t, func(seed uint64) *scheduler {
+		w := newHealthyRegisterWorld(seed, 6)
+		w.minLatency = 150 * time.Millisecond
+		for _, n := range w.nodes[:6] {
+			w.schedule(w.drawDuration(500*time.Millisecond), func() {
+				n.runStep(func() { n.commitCatalog(n.catalog, n.catalog, func() { w.recordEvent("confirmation") }) })
+			})
+		}
+		w.runUntil(w.now + 6*time.Second)
+		if w.counts["confirmation"] != 6 {
+			w.reportFailure("%d of six reads are confirmed", w.counts["confirmation"])
+		}
+		return w.scheduler
+	}, "confirmation")
+}
