@@ -33,6 +33,7 @@ func (e *engine) adoptCells(a adoption) error {
 	e.buffer, e.state.Recorded, e.state.Magnitude = privacy.NewBuffer(e.catalog, e.store.Code), e.cells.GetTotals(), 0
 	e.buffer.AddPostedLate(a.base.PostedLate)
 	e.adoptCaveats(a.base)
+	e.adoptLongerWindow(a.base)
 	e.adoptLaneCoverage(a)
 	a.suspectDays.removeAll(e.state.Lanes.SettledDays)
 	e.builder.gaps[a.reason].addAll(a.suspectDays)
@@ -42,6 +43,7 @@ func (e *engine) adoptCells(a adoption) error {
 	}
 	if a.reason == wire.Gap_GATEWAY_REPLACED {
 		e.extendQuarantine(a.base)
+		e.clock.discardDowntimesBefore(a.base.ReleasedThrough)
 	}
 	sums, err := e.sumCellsByDay()
 	if err != nil {

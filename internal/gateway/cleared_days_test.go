@@ -67,3 +67,16 @@ func TestControlTotalsCountANegativeSaleOfAClearedDay(t *testing.T) {
 	s.requireCentralNet(journal)
 	s.requireGaps("cleared 0..0")
 }
+
+func TestRebuildReopensNoClearedDay(t *testing.T) {
+	journal := newPricedSales("a", 20, time.Hour, 100)
+	s := newRestoredStore(t, journal)
+	s.send(journal[:10]...)
+	s.settle()
+	s.clearFirstDay()
+	s.syncCentral()
+	s.rebuild()
+	s.syncCentral()
+	s.settle()
+	s.requireGaps("gateway_replaced 4..4, cleared 0..0")
+}

@@ -113,6 +113,15 @@ func (c *trustedClock) listDowntimes() []privacy.Downtime {
 	return append(slices.Clip(c.downtimes), c.restart)
 }
 
+// discardDowntimesBefore follows the adoption of a version that another gateway released through unixTime. The tills
+// could reach that gateway, so this one's earlier downtime must keep no day open.
+func (c *trustedClock) discardDowntimesBefore(unixTime int64) {
+	c.downtimes = slices.DeleteFunc(c.downtimes, func(d privacy.Downtime) bool { return d.End <= unixTime })
+	if len(c.downtimes) > 0 {
+		c.downtimes[0].Start = max(c.downtimes[0].Start, unixTime)
+	}
+}
+
 // stepTo sets the trusted time without any running time having passed.
 func (c *trustedClock) stepTo(instant time.Time) {
 	c.downtimes = slices.DeleteFunc(c.downtimes, func(d privacy.Downtime) bool { return d.Start >= instant.Unix() })

@@ -167,6 +167,8 @@ func (e *engine) buildSummary() *wire.Summary {
 		ReservedHours:     e.builder.reservedHours,
 		Caveats:           e.builder.caveats,
 		RevisableSince:    int32(e.builder.revisableSince),
+		LongerWindowDays:  int32(e.state.LongerWindowDays),
+		LongerWindowEnd:   e.state.LongerWindowEnd,
 	}
 	e.builder.withholding.coalesceRanges(crdt.MaxSummaryRanges)
 	summary.Withholding, summary.SilentClosures = encodeRanges(
@@ -330,7 +332,7 @@ func (e *engine) close() (err error) {
 // getDay returns the business date of a time in Unix seconds.
 func (s *session) getDay(unixTime int64) cell.Day {
 	day, _ := s.store.Calendar.GetSlot(time.Unix(unixTime, 0))
-	return day
+	return max(day, 0) // Time 0 stands for "none", and west of UTC it precedes the first date that can be saved.
 }
 
 func (s *session) getWindow() time.Duration {

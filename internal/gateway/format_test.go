@@ -33,7 +33,8 @@ func TestGoldenFormats(t *testing.T) {
 			`SSGWCKP1{"version":9,"chain_id":"test","store_id":"S0001","log":{"start":0,"end":0},` +
 				`"recorded":[0,0,0,0,0,0,0],"magnitude":0,"latest_time":0,"digests":[{"first":1,"last":0,"digest":0}],` +
 				`"calendar_digest":10043148947831373185,"lanes":{"edits":{"has_listed":true}},` +
-				`"lacked_tills_retry":true,"empty_start":1799020800,"product_count":526,"first_unsent":1,"shopper_key":"a2V5"}`},
+				`"lacked_tills_retry":true,"window_days":30,"empty_start":1799020800,"product_count":526,"first_unsent":1,` +
+				`"shopper_key":"a2V5"}`},
 		{"progress", hex.EncodeToString(sections.ReadBytes()),
 			`018080d0f8d9f8b3f731000f100120f0a5ebd9064001a001b6a201`},
 		{"rejected", string(files[rejectedName][:len(files[rejectedName])-4]),

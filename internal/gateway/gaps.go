@@ -19,6 +19,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/txlog"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -36,6 +37,9 @@ func (e *engine) hasLossGap(day cell.Day) bool {
 // coverageState is the part of a checkpoint that tells which days are whole.
 type coverageState struct {
 	downtimeState
+	windowState
+	// ClearingPositions has the end of the log at the last clearing of each day, while the log has earlier records.
+	ClearingPositions map[cell.Day]txlog.Position `json:"clearing_positions,omitempty"`
 	// EarliestTime is the earliest transaction time, in Unix seconds, or 0.
 	EarliestTime int64 `json:"earliest_time,omitempty"`
 	// EmptyStart is the start, in Unix seconds, of the last process that ran before the first transaction, or 0.
@@ -269,7 +273,7 @@ func (e *engine) clearGaps(days cell.DayRange) (cleared daySet) {
 	e.state.LostMismatchDays.removeAll(cleared)
 	e.state.Lanes.Edits.MissingDays.removeAll(cleared)
 	e.limitClearing(cleared, e.builder.releasedThrough)
-	e.state.Recovery.ReopenedDays.remove(days.First, days.Last)
+	e.recordClearing(days)
 	e.discardControlTotals(cleared)
 	e.logger.Info("operator cleared gaps", "days", cleared)
 	return cleared

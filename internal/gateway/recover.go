@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,7 +28,9 @@ type checkpoint struct {
 
 func decodeCheckpoint(payload []byte) (*checkpoint, error) {
 	decoder := encoding.NewDecoder(payload)
-	encodedState := decoder.ReadBytes()
+	// State version 8 could save the day before the first valid date, as the day of time 0.
+	encodedState := bytes.ReplaceAll(decoder.ReadBytes(), []byte(`"from":"1969-12-31"`), []byte(`"from":"1970-01-01"`))
+	encodedState = bytes.ReplaceAll(encodedState, []byte(`"to":"1969-12-31"`), []byte(`"to":"1970-01-01"`))
 	saved := &checkpoint{progress: decoder.ReadBytes(), cells: decoder.ReadBytes(), buffer: decoder.ReadBytes()}
 	if json.Unmarshal(encodedState, &saved.state) != nil || !decoder.IsComplete() {
 		return nil, fmt.Errorf("file %s is %w", checkpointName, encoding.ErrDamaged)

@@ -125,7 +125,7 @@ func (e *engine) addToBalance(r, sale *link.Record) {
 		current.AddEffect(r.Day, balance.Amounts{Paid: r.SumLines()}, isArrival)
 		current.AddEffect(saleDay, balance.Amounts{Refunds: r.SumLines()}, false)
 	}
-	if e.builder.gaps[wire.Gap_CLEARED].contains(day) {
+	if e.builder.gaps[wire.Gap_CLEARED].contains(day) && txlog.Position(r.Sequence) > e.state.ClearingPositions[day] {
 		current.ReopenedDays.add(day, day)
 	}
 	if current.IsLogApplied && !r.IsDerived() {
@@ -142,7 +142,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 	isFinal, waitingVoidCounts := e.buffer.PlanFinalDays(options), e.countWaitingVoids()
 	getFacts := func(day cell.Day) balance.DayFacts {
 		received := e.state.Received[day]
-		deleted, isDeleted := e.state.Deleted[day]
+		deleted := e.state.Deleted[day]
 		return balance.DayFacts{
 			AwaitsReplay: e.hasLanes(day) && !e.state.Lanes.hasClaim(),
 			DeletedSales: toSalesAmounts(deleted.Sales),
@@ -150,7 +150,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			IsCovered:    e.state.Lanes.CoveredDays.contains(day),
 			SaleCount:    received.countSales(),
 			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
-			IsFinal:      isFinal(day), IsDeleted: isDeleted || received.EvictedVoidCount > 0,
+			IsFinal:      isFinal(day), IsDeleted: e.isPartlyDeleted(day),
 			HasUnlinkedReturn: received.UnlinkedCount > 0,
 			HasUnlinkedVoid:   !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day]+received.EvictedVoidCount > 0,
 		}
@@ -159,6 +159,29 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 	e.applyCorrections(corrections)
 	e.needsCheckpoint = e.needsCheckpoint || hasChanged
 	e.buffer.SetReplayedReserves(e.listReplayedReserves())
+}
+
+// isPartlyDeleted reports whether a transaction of day has left the log or the rejected list since the adoption.
+func (e *engine) isPartlyDeleted(day cell.Day) bool {
+	_, isDeleted := e.state.Deleted[day]
+	return isDeleted || e.state.Received[day].EvictedVoidCount > 0
+}
+
+// recordClearing notes that the operator has accepted days with the transactions so far, so that an adoption, which
+// applies those again, does not reopen them.
+func (e *engine) recordClearing(days cell.DayRange) {
+	e.state.Recovery.ReopenedDays.remove(days.First, days.Last)
+	positions := map[cell.Day]txlog.Position{}
+	for day := range e.builder.gaps[wire.Gap_CLEARED].iterateDays {
+		position := e.state.ClearingPositions[day]
+		if days.Contains(day) {
+			position = e.log.GetEnd()
+		}
+		if position > e.state.Log.Start {
+			positions[day] = position
+		}
+	}
+	e.state.ClearingPositions = positions
 }
 
 // addWaitingGaps makes gaps of the days with a saved transaction that may not count yet, verified or not. A clearing
@@ -240,37 +263,10 @@ func (e *engine) findBookingDay(day cell.Day) cell.Day {
 	return day
 }
 
-// markPossiblyLost makes gaps of days, of which another disk may have transactions. A refund among those would revise
-// any retained day of the correction window before them.
-func (e *engine) markPossiblyLost(days daySet, reason wire.Gap_Reason) error {
-	e.builder.gaps[reason].addAll(days)
-	e.discardControlTotals(days)
-	e.discardLaneClaims()
-	for _, lost := range days {
-		firstSaleDay := max(lost.First-cell.Day(e.catalog.CorrectionWindowDays), e.getDay(e.builder.recordingSince))
-		if e.builder.recordingSince == 0 {
-			firstSaleDay = lost.First
-		}
-		for day := min(firstSaleDay, lost.First); day <= lost.Last; day++ {
-			if _, isDeleted := e.state.Deleted[day]; !isDeleted {
-				e.state.Recovery.FlagDay(day)
-			}
-		}
-		if err := e.markReversibleDays(cell.DayRange{First: firstSaleDay, Last: lost.First}); err != nil {
-			return err
-		}
-	}
-	for day := range days.iterateDays {
-		e.state.Recovery.MarkUnproven(day)
-	}
-	e.postponeDeletion()
-	return e.refreshCaveats()
-}
-
 // markReversibleDays marks each day that has refunds which a return of returnDays may have made. A return can follow
 // its sale by a correction window, and its void by another. An unreleased return sums to zero with its void.
 func (e *engine) markReversibleDays(returnDays cell.DayRange) error {
-	windowDays := cell.Day(e.catalog.CorrectionWindowDays)
+	windowDays := cell.Day(e.getLongestWindowDays())
 	saleDays := cell.DayRange{First: returnDays.First - windowDays, Last: returnDays.Last - 1}
 	for _, info := range e.cells.ListDays() {
 		if !saleDays.Contains(info.Day) {

@@ -58,6 +58,7 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 	reading := e.readRunTime()
 	options.Now = reading.now
 	e.applyLaneEdits() // A start can bring another catalog.
+	e.refreshWindowState()
 	e.reconcileBalance(options)
 	through, err := e.foldPending(options)
 	if err != nil {

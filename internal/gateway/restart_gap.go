@@ -25,11 +25,30 @@ func (g *Gateway) AddRestartGap() error {
 			return nil
 		}
 		// The lost disk has accepted transactions of the whole correction window.
-		first := max(e.getFirstRevisableDay(backupTime), e.getDay(e.builder.recordingSince))
+		first := max(e.getFirstDoubtfulDay(backupTime), e.getDay(e.builder.recordingSince))
 		days := daySet{{First: first, Last: max(first, e.getDay(e.clock.getStartTime().Unix()))}}
 		return e.listPossiblyLostDays(days, "the aggregators have lost data, and cannot show that this disk is no backup")
 	})
 	return err
+}
+
+// SaveCentralLoss implements uplink.CentralLossStore.
+func (g *Gateway) SaveCentralLoss() error {
+	_, err := g.updateState(func(e *engine) error {
+		e.state.HasSeenCentralLoss, e.needsCheckpoint = true, true
+		return nil
+	})
+	return err
+}
+
+// HasSeenCentralLoss implements uplink.CentralLossStore. It is true for a disk that cannot be read.
+func (g *Gateway) HasSeenCentralLoss() bool {
+	hasSeenLoss := true
+	_ = g.readState(func(e *engine) error {
+		hasSeenLoss = e.state.HasSeenCentralLoss
+		return nil
+	})
+	return hasSeenLoss
 }
 
 // listPossiblyLostDays makes gaps of days, which another disk may have changed. cause is for the log.

@@ -119,5 +119,6 @@ func (e *engine) listCopiedDaysAsLost() error {
 		return nil
 	}
 	e.state.CopiedDays = nil
+	e.markWindowUnproven(days[len(days)-1].First)
 	return e.listPossiblyLostDays(days, "the data directory is a copy of a gateway that had not stopped cleanly")
 }

@@ -57,6 +57,8 @@ type checkpointState struct {
 	UnverifiedSince int64 `json:"unverified_since,omitempty"`
 	// AdoptedVersion is the last central version that a restore adopted. The cells descend from it and its ancestors.
 	AdoptedVersion uint64 `json:"adopted_version,omitempty"`
+	// HasSeenCentralLoss is set from a claim at aggregators that have lost every acked version until the next restore.
+	HasSeenCentralLoss bool `json:"has_seen_central_loss,omitempty"`
 	// Writers has an entry for each of the latest claims, or none if it is not known which processes have sent versions.
 	Writers []writerRange `json:"writers,omitempty"`
 

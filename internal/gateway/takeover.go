@@ -113,6 +113,6 @@ func (e *engine) continueFromCentral(central *wire.Summary, absent absentDays) e
 		"central_version", central.Version, "days", suspectDays)
 	err := e.adoptCells(adoption{absent.extendBase(central), suspectDays, wire.Gap_GATEWAY_REPLACED})
 	e.state.Epoch, e.state.AdoptedVersion = central.Epoch, central.Version
-	e.state.Writers = []writerRange{{Last: central.Version}}
+	e.state.Writers, e.state.HasSeenCentralLoss = []writerRange{{Last: central.Version}}, false
 	return err
 }

@@ -291,9 +291,13 @@ type Summary struct {
 	// Set only in an announcement or a partial version, which lacks the cells of some releases with lower numbers.
 	// Ascending: the last version that had all released cells, or 0, and then the announcements and partial versions
 	// between that one and this one. A gateway of 0.5.0 or earlier omits it.
-	BaseVersions  []uint64 `protobuf:"varint,26,rep,packed,name=base_versions,json=baseVersions,proto3" json:"base_versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BaseVersions []uint64 `protobuf:"varint,26,rep,packed,name=base_versions,json=baseVersions,proto3" json:"base_versions,omitempty"`
+	// Set after correction_window_days was lowered: the earlier value, and the Unix time until which a void can still
+	// reverse a return that was linked under it. Only the writer's successor reads them.
+	LongerWindowDays int32 `protobuf:"varint,27,opt,name=longer_window_days,json=longerWindowDays,proto3" json:"longer_window_days,omitempty"`
+	LongerWindowEnd  int64 `protobuf:"varint,28,opt,name=longer_window_end,json=longerWindowEnd,proto3" json:"longer_window_end,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -464,6 +468,20 @@ func (x *Summary) GetBaseVersions() []uint64 {
 		return x.BaseVersions
 	}
 	return nil
+}
+
+func (x *Summary) GetLongerWindowDays() int32 {
+	if x != nil {
+		return x.LongerWindowDays
+	}
+	return 0
+}
+
+func (x *Summary) GetLongerWindowEnd() int64 {
+	if x != nil {
+		return x.LongerWindowEnd
+	}
+	return 0
 }
 
 // Caveat names the business dates on which the cells of a product do not bound the finer figures. It has no amount.
@@ -1161,7 +1179,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xe5\x06\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xbf\a\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1184,7 +1202,9 @@ const file_state_proto_rawDesc = "" +
 	"\x0fsilent_closures\x18\x13 \x03(\v2\x15.storesum.v1.DayRangeR\x0esilentClosures\x12'\n" +
 	"\x0frevisable_since\x18\x14 \x01(\x05R\x0erevisableSince\x12+\n" +
 	"\x11announced_through\x18\x19 \x01(\x03R\x10announcedThrough\x12#\n" +
-	"\rbase_versions\x18\x1a \x03(\x04R\fbaseVersions\"\xfc\x03\n" +
+	"\rbase_versions\x18\x1a \x03(\x04R\fbaseVersions\x12,\n" +
+	"\x12longer_window_days\x18\x1b \x01(\x05R\x10longerWindowDays\x12*\n" +
+	"\x11longer_window_end\x18\x1c \x01(\x03R\x0flongerWindowEnd\"\xfc\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +

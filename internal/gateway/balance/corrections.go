@@ -122,17 +122,33 @@ func (r *reconciliation) isDeleted(day cell.Day) bool { return r.getFacts(day).I
 func (r *reconciliation) isFinal(g *group) bool { return r.getFacts(g.getLastDay()).IsFinal }
 
 func (r *reconciliation) applyDeletions() {
-	lastUnprovenDay := r.FindLastUnprovenDay()
+	r.hasChanged = r.raiseLinkableSince(r.isDeleted)
 	for _, g := range r.Groups {
 		for _, day := range g.Days {
-			if r.LinkableSince <= day && day <= lastUnprovenDay && r.isDeleted(day) {
-				r.LinkableSince, r.hasChanged = day+1, true
-			}
 			if g.hasUncertainSaleDates() && r.isDeleted(day) {
 				r.correctableSince = max(r.correctableSince, day+1)
 			}
 		}
 	}
+}
+
+func (l *Ledger) raiseLinkableSince(isDeleted func(cell.Day) bool) (isRaised bool) {
+	lastUnprovenDay := l.FindLastUnprovenDay()
+	for _, g := range l.Groups {
+		for _, day := range g.Days {
+			if max(l.LinkableSince, l.FirstRetainedDay) <= day && day <= lastUnprovenDay && isDeleted(day) {
+				l.LinkableSince, isRaised = day+1, true
+			}
+		}
+	}
+	return isRaised
+}
+
+// BeginDoubt precedes MarkUnproven without an adoption. The days before firstRetainedDay are already deleted, so
+// another disk could not have linked a refund to them either, and they block no correction.
+func (l *Ledger) BeginDoubt(isDeleted func(cell.Day) bool, firstRetainedDay cell.Day) {
+	l.raiseLinkableSince(isDeleted)
+	l.FirstRetainedDay = firstRetainedDay
 }
 
 // mayLackOriginals reports whether an original that a refund of day names can be of a day that is not whole.

@@ -83,6 +83,8 @@ type Ledger struct {
 	VoidedDays map[cell.Day]cell.Day `json:"voided_days,omitempty"`
 	// LinkableSince follows the last day that was deleted while a replay could still bring a refund of its sales.
 	LinkableSince cell.Day `json:"linkable_since,omitzero"`
+	// FirstRetainedDay is that of the last BeginDoubt.
+	FirstRetainedDay cell.Day `json:"first_retained_day,omitzero"`
 	// ReversibleDays have refunds that a lost void of a later day's return would reverse. Unlike a flagged day, such a day
 	// needs no evidence of its own: that void leaves a balance or a dependence on the later day, which keeps its flag.
 	ReversibleDays []cell.Day `json:"reversible_days,omitempty"`

@@ -1,12 +1,14 @@
 package uplink
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -23,6 +25,24 @@ type EpochStore interface {
 	// AddRestartGap lists the days that the store may have changed on another disk, of which this one would be a backup.
 	// The call follows a central loss, and precedes SaveEpoch.
 	AddRestartGap() error
+}
+
+// CentralLossStore is a crdt.Source whose disk remembers, until its next restore, that the aggregators have lost all
+// its versions. A gateway that has kept a higher epoch can then overwrite the later ones, even after a restart.
+type CentralLossStore interface {
+	SaveCentralLoss() error
+	HasSeenCentralLoss() bool
+}
+
+func (p *Protocol) detectCentralLoss(newest *wire.Summary) error {
+	if newest.GetVersion() != 0 || p.source.GetAckedVersion() == 0 {
+		return nil
+	}
+	p.distrustsAcks = true
+	if store, remembersLoss := p.source.(CentralLossStore); remembersLoss {
+		return store.SaveCentralLoss()
+	}
+	return nil
 }
 
 // needsRestore reports whether newest, the central tier's newest version, is not from the source's disk.
@@ -62,11 +82,21 @@ func (p *Protocol) isOtherHistory(newest *wire.Summary) bool {
 // not if this process still held the store afterward: replicas without that state then granted it a low epoch.
 // Within one hour, or if the backup's writer had a fast clock, the order is unknown, so the histories decide.
 func (p *Protocol) isSupersededBy(backup *wire.Summary) bool {
-	isFromFastClock := p.centralTime != 0 && backup.GetReleasedThrough() > max(p.centralTime, p.heldThrough)
+	isFromFastClock := p.centralTime != 0 && backup.GetReleasedThrough() > max(p.centralTime, p.heldThrough) ||
+		endsWithWrongClock(backup)
 	if p.heldThrough == backup.GetReleasedThrough() || isFromFastClock {
 		return !p.isOtherHistory(backup)
 	}
 	return p.heldThrough < backup.GetReleasedThrough()
+}
+
+// endsWithWrongClock reports whether the writer of summary had found its own clock ahead at its last release.
+func endsWithWrongClock(summary *wire.Summary) bool {
+	// A business date is within one day of the date in UTC.
+	firstDay := int32(summary.GetReleasedThrough()/cell.SecondsPerDay) - 1
+	return slices.ContainsFunc(summary.GetGaps(), func(gap *wire.Gap) bool {
+		return gap.Reason == wire.Gap_WRONG_CLOCK && gap.Last >= firstDay
+	})
 }
 
 // handleDivergence has the next push replace the days that differ from manifest, unless that would delete a day which
@@ -118,10 +148,7 @@ func (p *Protocol) applyGrant() error {
 		p.isRestoring = true
 		return nil
 	}
-	if newest.GetVersion() == 0 {
-		p.beganHistory, p.distrustsAcks = true, p.source.GetAckedVersion() > 0
-	}
-	if err := p.listUnverifiedRestart(newest); err != nil {
+	if err := cmp.Or(p.detectCentralLoss(newest), p.listUnverifiedRestart(newest)); err != nil {
 		return fmt.Errorf("start epoch %d: %w", grant.Epoch, err)
 	}
 	if !grant.Unanimous && grant.Epoch > 1 {

@@ -53,9 +53,8 @@ type Protocol struct {
 	sentThrough, heldThrough int64
 	// centralTime is the clock of the last hello response, in Unix seconds, or 0.
 	centralTime int64
-	// beganHistory is set if this process was granted an epoch over no state, which a central loss may have caused.
-	// distrustsAcks is set if a loss is certain.
-	beganHistory, distrustsAcks bool
+	// distrustsAcks is set if the aggregators have lost a state of this disk, or another gateway has overwritten it.
+	distrustsAcks bool
 	// needsCentralManifest is set from a fencing that may follow a central loss until the central days are known.
 	needsCentralManifest bool
 	restored             restoredDays
@@ -231,8 +230,11 @@ func (p *Protocol) markFenced(writtenEpoch uint64) error {
 	p.isFenced, p.grant = true, nil
 	// An ack proves nothing if the other gateway has not continued from it. That is so after a central restore, and
 	// after a central loss that has given the other one this epoch, or has let it keep a higher one.
+	if store, remembersLoss := p.source.(CentralLossStore); remembersLoss && store.HasSeenCentralLoss() {
+		p.distrustsAcks = true
+	}
 	p.distrustsAcks = p.distrustsAcks || crdt.IsRestored(p.previousEpoch, writtenEpoch) || writtenEpoch == p.previousEpoch
-	p.needsCentralManifest = p.distrustsAcks || p.beganHistory && writtenEpoch != 0
+	p.needsCentralManifest = p.distrustsAcks || writtenEpoch != 0 // The winner may have another history.
 	return ErrFenced
 }
 
@@ -252,7 +254,11 @@ func (p *Protocol) saveCentralManifest(central *wire.Delta) {
 // getUnackedDays returns the range of the dates that have unacked cells or unreleased sales, or nil if none has.
 func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 	// Adopted cells have the version of the restore, which is unacked, so only their digests tell them from new ones.
-	delta, err := p.source.ReadDelta(p.source.GetAckedVersion(), p.adopted)
+	fromVersion, manifest := p.source.GetAckedVersion(), p.adopted
+	if p.isConfirmed && p.reportedDays != nil { // Repeating a saved report would undo the clearing of its days.
+		fromVersion, manifest = p.fromVersion, nil
+	}
+	delta, err := p.source.ReadDelta(fromVersion, manifest)
 	if err != nil {
 		return nil, fmt.Errorf("read the unacked cells: %w", err)
 	}

@@ -119,9 +119,14 @@ func TestFencedGatewayReportsOnlyItsUnackedDays(t *testing.T) {
 		releaseSale(source, day, 500)
 		saved := &wire.AggregatorMessage{Body: &wire.AggregatorMessage_ConflictSaved{ConflictSaved: true}}
 		request, err := exchangeRequest(t, protocol, saved)
-		if days := request.GetFencedDays(); err != nil || days.GetFirst() != 3 || days.GetLast() != int32(day) {
-			t.Fatalf("request %v, error %v, expected days 3 to %d", request, err, day)
+		if days := request.GetFencedDays(); err != nil || days.GetFirst() != int32(day) || days.GetLast() != int32(day) {
+			t.Fatalf("request %v, error %v, expected only day %d, which no saved report has", request, err, day)
 		}
+	}
+	protocol.Reset() // The aggregators may have lost the reports.
+	request, err := protocol.PollRequest()
+	if days := request.GetFencedDays(); days.GetFirst() != 3 || days.GetLast() != 5 {
+		t.Fatalf("request %v, error %v on a new connection, expected days 3 to 5", request, err)
 	}
 }
 
