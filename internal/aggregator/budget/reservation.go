@@ -84,6 +84,15 @@ func (r *Reservation) ReserveBytes(byteCount int) error {
 	return r.CheckMemory()
 }
 
+// ReserveAllocation is ReserveBytes for memory that the request allocates only if there is no refusal.
+func (r *Reservation) ReserveAllocation(byteCount int) error {
+	err := r.ReserveBytes(byteCount)
+	if err != nil {
+		r.AddBytes(-byteCount)
+	}
+	return err
+}
+
 // ReserveStreamBytes is ReserveBytes for a request that is about to wait for its client. However small it is, it must
 // leave the last fifth of the node's memory free, so that slow clients cannot lock out the others.
 func (r *Reservation) ReserveStreamBytes(byteCount int) error {

@@ -297,6 +297,11 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 			entry.memory.ReplaceWithResult(entry.result)
 		}
 	})
+	for _, entry := range entries {
+		if entry.err != nil && !isQueryError(entry.err) { // The node is busy, so another one should get the whole batch.
+			return entry.err
+		}
+	}
 	return errors.Join(err, r.reservation.CheckMemory())
 }
 

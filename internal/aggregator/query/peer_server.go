@@ -141,8 +141,10 @@ func (x *execution) buildResponse(request *querypb.Request, result *shardResult)
 		message.LeftOut = encodeLeftOutStores(sums.leftOut[:len(x.jobs[index].plan.Ranges)-1])
 		if sums.err == nil && sums.table != nil {
 			sums.table.SetDoubts(view)
-			sums.table.PruneRecords()
-			message.Table, sums.err = scan.EncodeTable(sums.table)
+			sums.err = sums.table.PruneRecords()
+			if sums.err == nil {
+				message.Table, sums.err = scan.EncodeTable(sums.table)
+			}
 			sums.table.ReleaseRecords()
 		}
 		message.Refusal = encodeRefusal(sums.err)

@@ -94,6 +94,9 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 // queueTasks plans the reads of each job, and sets its element of jobInputs.
 func (x *execution) queueTasks(result *shardResult, jobInputs [][]scan.ShardInput, short, long *workQueue) error {
 	comparisons, snapshots := make([]scan.ComparisonCache, len(result.statuses)), x.applyChainTime(result)
+	for index := range comparisons {
+		comparisons[index].Reservation = x.reservation
+	}
 	plans, views := x.listPlans(), x.listViews(snapshots)
 	for jobIndex, j := range x.jobs {
 		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons, views)

@@ -65,6 +65,24 @@ func (c *Columns) listFirst(end Column) *ColumnList {
 	return c.NewList(slices.Repeat([]block.MeasureSet{block.AllMeasures}, int(end)))
 }
 
+// splitColumns returns lists of at most maxCount consecutive columns of l. If there are several, the indexes of each
+// start at 0.
+func (l *ColumnList) splitColumns(maxCount int) (parts []*ColumnList) {
+	if len(l.columns) <= maxCount {
+		return []*ColumnList{l}
+	}
+	for columns := range slices.Chunk(l.columns, maxCount) {
+		part := &ColumnList{
+			Width: len(columns), all: l.all, columns: columns, measures: l.measures, indexes: make([]int32, len(l.indexes)),
+		}
+		for index, column := range columns {
+			part.indexes[column] = int32(index + 1)
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
 // SelectUndated returns the columns that the kind Undated can have sums in. They keep their indexes.
 func (l *ColumnList) SelectUndated() *ColumnList {
 	undated := &ColumnList{Width: l.Width, all: l.all, measures: l.measures, indexes: l.indexes[:firstDepartment]}

@@ -80,9 +80,16 @@ func (c *dayCursor) moveTo(day cell.Day) (*dayStates, error) {
 // Compare returns the pairs of at least days with an offset. The offset 0 pairs each day with itself, and takes it as
 // known. The ranges of a preset share one comparison for each snapshot.
 func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, error) {
+	return s.CompareWithin(days, offset, nil)
+}
+
+// CompareWithin is Compare that first passes the size of what it builds to reserveBytes, unless that is nil.
+func (s *Snapshot) CompareWithin(
+	days cell.DayRange, offset cell.Day, reserveBytes func(int) error,
+) (*Comparison, error) {
 	index := s.findPreparedOffset(offset)
 	if index < 0 || days.First < s.prepared.comparisons[index].Days.First {
-		return s.buildComparison(days, offset, nil)
+		return s.buildComparison(days, offset, nil, reserveBytes)
 	}
 	prepared, shared := s.prepared.comparisons[index], &s.derived.comparisons[index]
 	if c := shared.Load(); c != nil && days.Last <= c.Days.Last {
@@ -92,7 +99,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 	if isShared {
 		days = prepared.Days
 	}
-	c, err := s.buildComparison(days, offset, prepared)
+	c, err := s.buildComparison(days, offset, prepared, reserveBytes)
 	if isShared && err == nil && !shared.CompareAndSwap(nil, c) {
 		c = shared.Load()
 	}
@@ -100,7 +107,9 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 }
 
 // buildComparison takes the first of days from prepared, which may be nil, as far as that is valid.
-func (s *Snapshot) buildComparison(days cell.DayRange, offset cell.Day, prepared *Comparison) (*Comparison, error) {
+func (s *Snapshot) buildComparison(
+	days cell.DayRange, offset cell.Day, prepared *Comparison, reserveBytes func(int) error,
+) (*Comparison, error) {
 	all, first := s.Schema.listAllStores(), days.First
 	c := &Comparison{Offset: offset, Days: days, wordCount: len(all), unfinishedDays: noDays, cutDays: noDays}
 	if prepared != nil && first < min(s.preparedEnd, prepared.Days.Last+1) {
@@ -110,6 +119,13 @@ func (s *Snapshot) buildComparison(days cell.DayRange, offset cell.Day, prepared
 		c.cutDays = intersectDays(prepared.cutDays, cell.DayRange{Last: first - 1})
 	}
 	dayCount := int(days.Last + 1 - first)
+	if reserveBytes != nil {
+		const sliceWordCount = 3
+		wordsPerDay := bitmapsPerDay*len(all) + sliceWordCount + len(s.states.calendars)
+		if err := reserveBytes(8 * wordsPerDay * dayCount); err != nil {
+			return nil, err
+		}
+	}
 	c.first, c.words, c.unfinished = first, make(Bitmap, dayCount*bitmapsPerDay*len(all)), make([][]slotStores, dayCount)
 	for _, group := range s.states.calendars {
 		c.hours = append(c.hours, group.ListDaySlots(cell.DayRange{First: first, Last: days.Last}))

@@ -135,6 +135,10 @@ func (g *Group) planCohortSums(s *sourceSums, o *offsetSums) (tasks []Task) {
 	return tasks
 }
 
+// maxBuildColumns is the number of columns whose series are read at once. It bounds a builder's vector to 16 MiB,
+// whatever the number of categories.
+const maxBuildColumns = 4096
+
 // cohortBuilder holds the buffers for computing a cohortSums.
 type cohortBuilder struct {
 	vector  Vector
@@ -149,7 +153,7 @@ func (b *cohortBuilder) buildSums(c *cohortSums, s *sourceSums, cohort *Cohort, 
 	defer reader.Close()
 	// addDays adds days to b.vector, after resetting it to laneCount lanes unless that is 0. It does neither, and returns
 	// false, if no shard has sums on those days.
-	addDays := func(days cell.DayRange, axis Axis, laneCount int) (hasSums bool) {
+	addDays := func(days cell.DayRange, columns *ColumnList, axis Axis, laneCount int) (hasSums bool) {
 		for shard, origin := range origins {
 			source := Source{s.kind, origin.comparison, s.isEarlier, days, 1}
 			isStored := len(origin.listPeriods(days.Shift(-source.getShift()))) > 0 || s.kind == CountedPairs
@@ -157,28 +161,40 @@ func (b *cohortBuilder) buildSums(c *cohortSums, s *sourceSums, cohort *Cohort, 
 				continue
 			}
 			if !hasSums && laneCount > 0 {
-				b.vector.Reset(block.AllMeasures, laneCount*c.columns.Width)
+				b.vector.Reset(block.AllMeasures, laneCount*columns.Width)
 			}
 			reader.Snapshot, hasSums = origin.Snapshot, true
-			err = reader.Add(&b.vector, source, cohort.Stores[shard], c.columns, axis)
+			err = reader.Add(&b.vector, source, cohort.Stores[shard], columns, axis)
 		}
-		return hasSums && !b.vector.IsRangeZero(0, len(b.vector.Sums[0]))
+		return hasSums
 	}
+	isVectorZero := func() bool { return b.vector.IsRangeZero(0, len(b.vector.Sums[0])) }
 	c.totals = make([]pageArray, len(s.bounds))
 	b.vector.Reset(block.AllMeasures, c.columns.Width)
 	for index := len(s.bounds) - 2; index >= 0; index-- {
 		c.totals[index] = c.totals[index+1]
-		if addDays(cell.DayRange{First: s.bounds[index], Last: s.bounds[index+1] - 1}, NoAxis, 0) {
+		days := cell.DayRange{First: s.bounds[index], Last: s.bounds[index+1] - 1}
+		if addDays(days, c.columns, NoAxis, 0) && !isVectorZero() {
 			b.encoder.addPages(&b.vector, c.columns.Width)
 			c.totals[index] = b.encoder.takeTrustedArray()
 		}
 	}
+	parts := c.columns.splitColumns(maxBuildColumns)
 	buildColumns := func(days cell.DayRange, axis Axis, laneCount int, positions *lanePositions) pageArray {
-		if !addDays(days, axis, laneCount) {
-			return pageArray{}
+		isZero := true
+		for index, part := range parts {
+			if !addDays(days, part, axis, laneCount) {
+				break
+			}
+			isZero = isZero && isVectorZero()
+			if !isZero || index < len(parts)-1 {
+				b.encoder.addColumnPages(&b.vector, part, positions)
+			}
 		}
-		b.encoder.addColumnPages(&b.vector, c.columns, positions)
-		return b.encoder.takeTrustedArray()
+		if array := b.encoder.takeTrustedArray(); !isZero {
+			return array
+		}
+		return pageArray{}
 	}
 	for first := s.days.First; first <= s.days.Last && cohort.HasSeries; first += pageLanes {
 		days := cell.DayRange{First: first, Last: min(first+pageLanes-1, s.days.Last)}

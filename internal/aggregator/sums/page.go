@@ -242,8 +242,8 @@ func (e *pageEncoder) addPages(input *Vector, laneCount int) {
 	}
 }
 
-// addColumnPages appends, for each pageLanes lanes of input, a page for each of the columns of list, whose indexes are
-// its columns. Lane l of a page has the one at positions[l] among those lanes.
+// addColumnPages appends, for each pageLanes lanes of input, a page for each of the columns of list, whose indexes
+// ascend from 0. Lane l of a page has the one at positions[l] among those lanes.
 func (e *pageEncoder) addColumnPages(input *Vector, list *ColumnList, positions *lanePositions) {
 	const batchColumnCount = 8 // They share a cache line.
 	for first := 0; first < len(input.Sums[0]); first += pageLanes * list.Width {

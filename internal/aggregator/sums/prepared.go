@@ -106,7 +106,7 @@ func (s *Shard) Prepare(presets Presets) error {
 		countColumns: origin.Schema.Columns.listFirst(AllProducts + 1),
 	}
 	for _, offset := range p.offsets {
-		c, err := origin.buildComparison(presets.GetDays(offset), offset, nil)
+		c, err := origin.buildComparison(presets.GetDays(offset), offset, nil, nil)
 		if err != nil {
 			return err
 		}

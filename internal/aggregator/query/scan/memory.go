@@ -32,6 +32,15 @@ func (m *MemoryReservation) addBytes(byteCount int) {
 	m.request.AddBytes(byteCount)
 }
 
+// reserveBytes counts memory that the query is about to allocate, unless the request or the node has no room for it.
+func (m *MemoryReservation) reserveBytes(byteCount int) error {
+	err := m.request.ReserveAllocation(byteCount)
+	if err == nil {
+		m.usedBytes.Add(int64(byteCount))
+	}
+	return err
+}
+
 // CheckLimits returns a refusal if the query or the node is over its limit.
 func (m *MemoryReservation) CheckLimits() error {
 	if m.usedBytes.Load() > maxTableBytes {
@@ -63,8 +72,10 @@ func (m *MemoryReservation) ReplaceWithResult(result *model.Result) {
 func EstimateResultBytes(results ...*model.Result) (byteCount int) {
 	for _, result := range results {
 		if result != nil {
-			byteCount += result.RowCount * (4*len(result.Dimensions) + 8*len(result.Measures))
+			byteCount += result.RowCount * getRowBytes(len(result.Dimensions), len(result.Measures))
 		}
 	}
 	return byteCount
 }
+
+func getRowBytes(dimensionCount, measureCount int) int { return 4*dimensionCount + 8*measureCount }

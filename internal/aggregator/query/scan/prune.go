@@ -47,16 +47,22 @@ func (p *Plan) selectTopRows(rows []row, values []int64) (kept []row) {
 }
 
 // PruneRecords removes the records that have none of the plan's top rows.
-func (t *Table) PruneRecords() {
+func (t *Table) PruneRecords() error {
 	top := t.plan.Spec.Top
 	if top == nil {
-		return
+		return nil
 	}
 	buckets := t.sortBuckets()
-	list := listRows(t, buckets)
+	list, err := listRows(t, buckets)
+	if err != nil {
+		return err
+	}
 	defer list.release()
 	if len(list.rows) <= int(top.Limit) || len(list.rows) > maxListedRows {
-		return
+		return nil
+	}
+	if err := list.reserveSort(int(top.Limit)); err != nil {
+		return err
 	}
 	kept := t.plan.selectTopRows(list.rows, list.computeOrderValues(columnsByName[top.Column]))
 	// Detaching the kept records leaves exactly the others to sum.
@@ -76,4 +82,5 @@ func (t *Table) PruneRecords() {
 	for _, r := range kept {
 		buckets[r.groups[axisTime]].records[r.groups[axisStore]] = r.address
 	}
+	return nil
 }

@@ -94,7 +94,9 @@ func (s *Scanner) runRankedTask(t *Task) error {
 	}
 	err := s.scanCandidates(t, f)
 	if err == nil && t.ranking.outputColumn != (outputColumn{measure: t.ranking.measure}) {
-		s.evaluateCandidates(t, f)
+		if err := s.evaluateCandidates(t, f); err != nil {
+			return err
+		}
 		err = s.scanCandidates(t, f)
 	}
 	if err != nil {
@@ -120,10 +122,14 @@ func (s *Scanner) scanCandidates(t *Task, f *candidateFinder) (err error) {
 
 // evaluateCandidates gives each store that has been read the last key that any doubts could give it. They can remove
 // both bounds of a side, which leaves the row's value, and the value of a side only if it has no sales.
-func (s *Scanner) evaluateCandidates(t *Task, f *candidateFinder) {
+func (s *Scanner) evaluateCandidates(t *Task, f *candidateFinder) error {
 	p, r, table := s.plans[0], t.ranking, s.writers[0].table
-	list, lastKeys := listRows(table, table.sortBuckets()), map[uint32]uint64{}
+	list, err := listRows(table, table.sortBuckets())
+	if err != nil {
+		return err
+	}
 	defer list.release()
+	lastKeys := map[uint32]uint64{}
 	current, previous := r.statistic.getOperands()
 	for _, b := range slices.Compact([]bound{boundNone, r.bound}) {
 		for index, value := range list.computeOrderValues(outputColumn{r.measure, r.statistic, r.comparison, b}) {
@@ -145,4 +151,5 @@ func (s *Scanner) evaluateCandidates(t *Task, f *candidateFinder) {
 			}
 		}
 	}
+	return nil
 }

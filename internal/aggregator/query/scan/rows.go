@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/refusal"
@@ -30,6 +31,8 @@ type row struct {
 	address recordAddress
 }
 
+const rowBytes, sortEntryBytes = int(unsafe.Sizeof(row{})), int(unsafe.Sizeof(sortEntry{}))
+
 // maxPooledRows keeps the buffers of large results out of rowListPool.
 const maxPooledRows = 1 << 16
 
@@ -40,13 +43,30 @@ type rowList struct {
 	// own sums the product groups, and pairCounts the pair counts, of all records.
 	own, pairCounts []int64
 	orderValues     []int64
+	// memory counts reservedBytes until release.
+	memory        *MemoryReservation
+	reservedBytes int
 }
 
 var rowListPool = sync.Pool{New: func() any { return new(rowList) }}
 
+func (l *rowList) reserveBytes(byteCount int) error {
+	err := l.memory.reserveBytes(byteCount)
+	if err == nil {
+		l.reservedBytes += byteCount
+	}
+	return err
+}
+
+// reserveSort reserves the buffers for finding the first limit rows by a column.
+func (l *rowList) reserveSort(limit int) error {
+	return l.reserveBytes(8*len(l.rows) + sortEntryBytes*min(len(l.rows), 2*limit) + rowBytes*min(len(l.rows), limit))
+}
+
 func (l *rowList) release() {
 	l.total.release()
-	l.total = nil
+	l.memory.addBytes(-l.reservedBytes)
+	l.total, l.memory, l.reservedBytes = nil, nil, 0
 	if max(cap(l.rows), cap(l.spareRows)) <= maxPooledRows {
 		rowListPool.Put(l)
 	}
@@ -57,10 +77,14 @@ func newTooManyRowsError(format string, arguments ...any) error {
 	return refusal.New(refusal.TooManyRows, format+advice, arguments...)
 }
 
-// BuildResult turns t into ordered columns. It sets neither versions nor coverage.
+// BuildResult turns t into ordered columns. It sets neither versions nor coverage. It reserves each allocation
+// that grows with the rows before it makes it.
 func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 	l, buckets := t.plan.layout, t.sortBuckets()
-	list := listRows(t, buckets)
+	list, err := listRows(t, buckets)
+	if err != nil {
+		return nil, err
+	}
 	defer list.release()
 	rows := list.rows
 	if len(rows) > maxListedRows {
@@ -69,6 +93,17 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 	start, end := min(len(rows), output.offset), min(len(rows), output.offset+output.limit)
 	if end-start > MaxRows {
 		return nil, newTooManyRowsError("the result has %d rows, over the limit of %d", end-start, MaxRows)
+	}
+	if output.orderBy == nil {
+		err = list.reserveBytes(rowBytes * len(rows))
+	} else {
+		err = list.reserveSort(end)
+	}
+	if err == nil {
+		err = t.memory.reserveBytes((end - start) * getRowBytes(len(output.dimensionNames), len(output.columns)))
+	}
+	if err != nil {
+		return nil, err
 	}
 	coders := make([]dimensionCoder, len(output.dimensionNames))
 	for index, name := range output.dimensionNames {
@@ -111,24 +146,34 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 }
 
 // listRows stops early, with an incomplete total, once it has more than maxListedRows.
-func listRows(t *Table, buckets []*timeBucket) *rowList {
+func listRows(t *Table, buckets []*timeBucket) (*rowList, error) {
 	p, l := t.plan, rowListPool.Get().(*rowList)
 	l.own = append(l.own[:0], make([]int64, p.groupWidth)...)
 	l.pairCounts = append(l.pairCounts[:0], make([]int64, p.recordSize-p.pairCountsOffset)...)
 	if pruned := t.getPrunedRecord(); len(pruned) > 0 {
 		l.addRecord(pruned, t, nil, row{}) // The next statement drops its rows.
 	}
-	l.rows = slices.Grow(l.rows[:0], min(t.countAccumulators()/max(1, p.recordSize)*len(p.productGroups), MaxRows))
+	expectedCount, reservedCount := min(t.countAccumulators()/max(1, p.recordSize)*len(p.productGroups), MaxRows), 0
+	l.rows, l.memory = l.rows[:0], t.memory
 	for timeGroup, bucket := range buckets {
 		for storeGroup, address := range bucket.records {
-			if address != 0 && len(l.rows) <= maxListedRows {
-				template := row{[axisCount]uint32{uint32(timeGroup), uint32(storeGroup)}, address}
-				l.addRecord(t.resolveAddress(address), t, bucket, template)
+			if address == 0 || len(l.rows) > maxListedRows {
+				continue
 			}
+			if neededCount := len(l.rows) + len(p.productGroups); neededCount > reservedCount {
+				reservedCount = max(neededCount, expectedCount, min(2*reservedCount, maxListedRows))
+				if err := l.reserveBytes(rowBytes * reservedCount); err != nil {
+					t.memory.addBytes(-l.reservedBytes)
+					return nil, err
+				}
+				l.rows = slices.Grow(l.rows, reservedCount-len(l.rows))
+			}
+			template := row{[axisCount]uint32{uint32(timeGroup), uint32(storeGroup)}, address}
+			l.addRecord(t.resolveAddress(address), t, bucket, template)
 		}
 	}
 	l.total = newTotalBlock(t, buckets, l.own, l.pairCounts)
-	return l
+	return l, nil
 }
 
 // addRecord adds record to the total, and appends a copy of template for each of its product groups that is not zero.

@@ -47,7 +47,9 @@ func TestPruningKeepsTheFirstRowsOfATie(t *testing.T) {
 			table.getRecord(bucket, group)[p.positions[measureSales]] = int64(10 + group/(storeCount-2))
 		}
 		expected, _ := BuildResult(table, output)
-		table.PruneRecords()
+		if err := table.PruneRecords(); err != nil {
+			t.Fatal(err)
+		}
 		result, _ := BuildResult(table, output)
 		message, _ := EncodeTable(table)
 		if !reflect.DeepEqual(result, expected) || result.GetTotal("net_cents") != 10*storeCount+2 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
@@ -26,6 +27,8 @@ type ShardInput struct {
 type ComparisonCache struct {
 	mutex   sync.Mutex
 	entries []*sums.Comparison
+	// Reservation is that of the request, since the entries outlast each query's table.
+	Reservation *budget.Reservation
 }
 
 func (in *ShardInput) getComparison(days cell.DayRange, offset cell.Day) (*sums.Comparison, error) {
@@ -36,7 +39,7 @@ func (in *ShardInput) getComparison(days cell.DayRange, offset cell.Day) (*sums.
 			return c, nil
 		}
 	}
-	c, err := in.Snapshot.Compare(days, offset)
+	c, err := in.Snapshot.CompareWithin(days, offset, in.Comparisons.Reservation.ReserveAllocation)
 	if err == nil {
 		in.Comparisons.entries = append(in.Comparisons.entries, c)
 	}
