@@ -60,8 +60,10 @@ func (g *Gateway) SetManualClock(now time.Time) (uint64, error) {
 			return refusal.New(refusal.Invalid, "time %s is before the clock, %s; a manual clock only advances",
 				now.Format(time.RFC3339), g.clock.now.Format(time.RFC3339))
 		}
+		if now.After(g.clock.now) {
+			e.limitLaneClaims(now)
+		}
 		g.clock.now = now
-		e.limitLaneClaims(now)
 		return e.runRelease(privacy.RunOptions{})
 	})
 }

@@ -12,6 +12,8 @@ const (
 	maxConfirmedBytes = 12 << 10
 	// maxConfirmationCount bounds the memory of one parameter confirmed.
 	maxConfirmationCount = 1 << 16
+	// MaxWindowDays bounds Confirmation.WindowDays.
+	MaxWindowDays = 1<<16 - 1
 	// maxConfirmationTime is the end of the year 9999.
 	maxConfirmationTime = 253402300799
 )

@@ -7,8 +7,12 @@ import (
 	"github.com/storesum/storesum/internal/lane"
 )
 
-// maxClockError is the largest difference between two clocks that needs no correction.
-const maxClockError = 2 * time.Second
+const (
+	// maxClockError is the largest difference between two clocks that needs no correction.
+	maxClockError = 2 * time.Second
+	// maxSharedAge bounds the age of the reply from which a peer may take its time.
+	maxSharedAge = time.Minute
+)
 
 // clock is a lane's time: the gateway's at the last reply, plus the time that has elapsed since. Until a gateway has
 // replied to this process, it is the machine's unchecked wall clock. See journal/decisions/lane-clock.md.
@@ -74,6 +78,11 @@ func (c *clock) observeReply(reply lane.Reply, sentAt time.Time) {
 	c.kind, c.gatewayTime, c.observedAt, c.observedWall = reply.Clock, gatewayTime, now, wall
 }
 
+// getUptime returns the longest time that may have passed since Open.
+func (c *clock) getUptime() time.Duration {
+	return max(time.Since(c.openedAt), c.getWall().Round(0).Sub(c.openedWall))
+}
+
 // getOpenError returns what the wall clock lacked at Open, if that is known.
 func (c *clock) getOpenError() (openError time.Duration, isChecked bool) {
 	c.mutex.Lock()
@@ -86,3 +95,33 @@ func (o *Outbox) GetTime() time.Time { return o.clock.readTime().earliest }
 
 // GetLatestTime is GetTime, plus the time for which the machine may have been suspended since the last reply.
 func (o *Outbox) GetLatestTime() time.Time { return o.clock.readTime().latest }
+
+// GetSharedTime returns the lane's time if a gateway with a system clock has recently confirmed it, and otherwise zero.
+func (o *Outbox) GetSharedTime() time.Time {
+	reading := o.clock.readTime()
+	o.clock.mutex.Lock()
+	defer o.clock.mutex.Unlock()
+	if o.clock.kind != lane.SystemClock || reading.latest.Sub(o.clock.gatewayTime) > maxSharedAge {
+		return time.Time{}
+	}
+	return reading.earliest
+}
+
+// ObserveSharedTime sets an unchecked clock from the peer's GetSharedTime, in its reply to a request that was sent at
+// sentAt. It reports whether that has staged a change.
+func (o *Outbox) ObserveSharedTime(shared, sentAt time.Time) bool {
+	if shared.IsZero() || o.clock.readTime().isChecked || time.Since(sentAt) > maxClockError {
+		return false
+	}
+	o.clock.observeReply(lane.Reply{Time: shared, Clock: lane.SystemClock}, sentAt)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.resolveConfirmations()
+	return o.isStateChanged
+}
+
+// GetClockState reports whether a gateway has confirmed the lane's time, and whether that has corrected it.
+func (o *Outbox) GetClockState() (isChecked, wasWrong bool) {
+	openError, isChecked := o.clock.getOpenError()
+	return isChecked, openError.Abs() > maxClockError
+}

@@ -27,6 +27,8 @@ type Coverage struct {
 // Unchecked is part of a Coverage.
 type Unchecked struct {
 	HasSince bool `json:"has_since,omitzero"`
+	// HasOutage is set if a downtime of a running relay was timed by that clock.
+	HasOutage bool `json:"has_outage,omitzero"`
 	// LossStart and DowntimeStart, unless zero, begin a span that can last until the Open.
 	LossStart     time.Time `json:"loss_start,omitzero"`
 	DowntimeStart time.Time `json:"downtime_start,omitzero"`
@@ -80,16 +82,23 @@ func (c Coverage) restartAt(openTime time.Time) Coverage {
 	}
 }
 
-// correctUnchecked returns c with the gateway's time of the Open, at which the wall clock lacked openError.
-func (c Coverage) correctUnchecked(openWall time.Time, openError time.Duration, now time.Time) Coverage {
-	openTime, unchecked := openWall.Add(openError), c.Unchecked
-	isWrong := openError.Abs() > maxClockError
-	// An earlier process can have recorded the loss with a wrong clock, even if this one's is right.
-	if !unchecked.LossStart.IsZero() {
-		c.Losses = AppendSpan(c.Losses, unchecked.LossStart, openTime)
+// correctUnchecked returns c with openTime, the gateway's time of the Open, at which the wall clock was right unless
+// isWrong. checkedAt is a gateway's time before the Open, or zero.
+func (c Coverage) correctUnchecked(checkedAt, openTime, now time.Time, isWrong bool) Coverage {
+	unchecked := c.Unchecked
+	// An earlier process can have had a wrong clock, even if this one's is right. A start after the Open proves it.
+	correctSpan := func(spans []lane.Span, start time.Time, mayBeShort bool) []lane.Span {
+		if start.Sub(openTime) > maxClockError {
+			return AppendSpan(spans, checkedAt, openTime)
+		} else if !start.IsZero() && mayBeShort {
+			return AppendSpan(spans, start, openTime)
+		}
+		return spans
 	}
-	if isWrong && !unchecked.DowntimeStart.IsZero() {
-		c.Downtimes = AppendSpan(c.Downtimes, unchecked.DowntimeStart, openTime)
+	c.Losses = correctSpan(c.Losses, unchecked.LossStart, true)
+	c.Downtimes = correctSpan(c.Downtimes, unchecked.DowntimeStart, isWrong)
+	if unchecked.HasOutage {
+		c.Downtimes = AppendSpan(c.Downtimes, checkedAt, now)
 	}
 	if isWrong && unchecked.HasSince {
 		c.Since = openTime
@@ -154,7 +163,8 @@ func (o *Outbox) getCheckedCoverage() Coverage {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if openError, isChecked := o.clock.getOpenError(); isChecked && o.state.Coverage.Unchecked != (Unchecked{}) {
-		o.state.Coverage = o.state.Coverage.correctUnchecked(o.clock.openedWall, openError, o.GetLatestTime())
+		o.state.Coverage = o.state.Coverage.correctUnchecked(o.checkedBeforeOpen, o.clock.openedWall.Add(openError),
+			o.GetLatestTime(), openError.Abs() > maxClockError)
 		o.isStateChanged = true
 	}
 	return o.state.Coverage

@@ -105,6 +105,9 @@ func (o *Outbox) deleteWhile(shouldDelete func(latest time.Time) bool) (isDelete
 		if blockCount > 0 && (nextSequence > o.state.DeliveredSequence || !shouldDelete(latest)) {
 			break
 		}
+		if reading := o.clock.readTime(); reading.isChecked { // A later time is from a fast clock.
+			latest = getEarlier(latest, reading.latest.Add(maxClockSkew+time.Second))
+		}
 		if end > o.state.Start {
 			o.usedBytes -= end - o.state.Start
 			o.index, o.firstSequence = o.index[blockCount:], nextSequence

@@ -95,12 +95,7 @@ func (s *Sender) buildHeader(previous lane.Reply) (header lane.Header, entries [
 	if !header.IsRestart && cursor.Outbox != header.Outbox {
 		header.PreviousOutbox = cursor.Outbox
 	}
-	for _, entry := range entries {
-		if entry.Confirmation.Origin == header.Lane {
-			entry.Confirmation.Origin = ""
-		}
-		header.Confirmations = append(header.Confirmations, entry.Confirmation)
-	}
+	header.Confirmations = s.outbox.listConfirmations(entries, header.Lane)
 	count := lane.CountEncodable(header.Confirmations)
 	header.Confirmations = header.Confirmations[:count]
 	return header, entries[:count], err
@@ -128,6 +123,7 @@ func (s *Sender) sendBatch(ctx context.Context, c *connection) (report Report, i
 	}
 	// The claim's time is read before the entries, so each line that was confirmed until then is among them.
 	s.mutex.Lock()
+	startTime := s.outbox.GetTime()
 	round, signOffTime, signOffSequence := s.requestedRound, s.signOffTime, s.signOffSequence
 	through, pending, mayClaim, copyCount := s.getClaimEnd(), s.pending, true, s.config.CopyCount
 	s.mutex.Unlock()
@@ -168,7 +164,7 @@ func (s *Sender) sendBatch(ctx context.Context, c *connection) (report Report, i
 	if err != nil {
 		round = 0
 	}
-	s.recordDelivery(header, end, round, report)
+	s.recordDelivery(header, end, round, startTime, report)
 	return report, isDrained, err
 }
 
@@ -189,7 +185,7 @@ func (s *Sender) postEntries(
 	return report, err
 }
 
-func (s *Sender) recordDelivery(header lane.Header, end, round uint64, report Report) {
+func (s *Sender) recordDelivery(header lane.Header, end, round uint64, startTime time.Time, report Report) {
 	s.outbox.mutex.Lock()
 	s.outbox.state.DeliveredSequence = max(s.outbox.state.DeliveredSequence, end)
 	s.outbox.mutex.Unlock()
@@ -198,8 +194,11 @@ func (s *Sender) recordDelivery(header lane.Header, end, round uint64, report Re
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.deliveredThrough = getLater(s.deliveredThrough, header.Through)
-	if !header.Through.IsZero() && round > s.completedRound {
+	if header.Through.IsZero() {
+		return
+	}
+	s.deliveredThrough, s.drainedAt = getLater(s.deliveredThrough, header.Through), startTime
+	if round > s.completedRound {
 		s.completedRound = round
 		close(s.completed)
 		s.completed = make(chan struct{})

@@ -58,6 +58,8 @@ type Outbox struct {
 	incarnation  uint64
 	isDamaged    bool
 	paddingBytes int64
+	// checkedBeforeOpen is state.CheckedAt of the previous processes.
+	checkedBeforeOpen time.Time
 
 	// logMutex guards the next three fields. It is acquired before mutex, and is the only one held during I/O.
 	logMutex sync.Mutex
@@ -150,6 +152,7 @@ func (o *Outbox) recoverState(deleted deletion, lost []txlog.Range) error {
 		o.savedIncarnation = o.state.Incarnations[last-1].Incarnation
 	}
 	o.usedBytes, o.committedDoubts = o.log.GetEnd()-o.state.Start, o.state.Doubts
+	o.checkedBeforeOpen = o.state.CheckedAt
 	if err := errors.Join(o.buildIndex(), o.detectCopy()); err != nil {
 		return err
 	}

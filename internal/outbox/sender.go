@@ -70,8 +70,8 @@ type Sender struct {
 	// woken and completed are closed and replaced when those rise.
 	woken, completed chan struct{}
 	// lastErrors has each gateway's last result.
-	lastErrors       []error
-	deliveredThrough time.Time
+	lastErrors                  []error
+	deliveredThrough, drainedAt time.Time
 	// claimLimit is nil unless SetClaimLimit was called.
 	claimLimit *time.Time
 	pending    []lane.Span
@@ -152,6 +152,13 @@ func (s *Sender) GetDeliveredThrough() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.deliveredThrough
+}
+
+// GetDrainedAt returns when a gateway last saved a claim. Unlike GetDeliveredThrough, it ignores SetClaimLimit.
+func (s *Sender) GetDrainedAt() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.drainedAt
 }
 
 // Wake starts a heartbeat at once.

@@ -49,6 +49,9 @@ type state struct {
 	WindowDays int `json:"window_days,omitzero"`
 	// Store is that of the first gateway that named one.
 	Store Store `json:"store,omitzero"`
+	// CheckedAt is the time of a recent reply. LateConfirmations lists the writers of entries without a confirmation time.
+	CheckedAt         time.Time                   `json:"checked_at,omitzero"`
+	LateConfirmations map[uint64]LateConfirmation `json:"late_confirmations,omitempty"`
 	// Doubts is lane.Header.Doubts.
 	Doubts string `json:"doubts,omitzero"`
 	// CreationTime is that of the log's high-water mark, or 0. IsCopied is set from a change of it until Coverage has

@@ -59,6 +59,7 @@ func (o *Outbox) observeReply(reply lane.Reply, sentAt time.Time) error {
 			reply.CorrectionWindowDays != s.WindowDays || coverage.LacksRetry != s.Coverage.LacksRetry
 		s.ChainRevision, s.WindowDays, s.Coverage = reply.ChainRevision, reply.CorrectionWindowDays, coverage
 	}
+	o.resolveConfirmations()
 	isChanged := o.isStateChanged
 	o.mutex.Unlock()
 	if !isChanged {

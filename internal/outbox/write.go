@@ -23,21 +23,16 @@ func (o *Outbox) Stage(lines [][]byte, latestTime time.Time, onStaged func(first
 	entries := make([]Entry, len(lines))
 	for index, line := range lines {
 		entries[index] = Entry{Writer: o.incarnation, Time: entryTime, Ciphertext: o.cipher.Seal(nil, nil, line, nil)}
-		entries[index].Confirmation.Origin = o.config.Origin
+		entries[index].Confirmation.Origin = o.config.Origin // It counts toward the size.
 	}
 	return o.stageEntries(entries, func() {
 		if onStaged != nil {
 			onStaged(o.state.NextSequence)
 		}
 		// A claim that lacks these lines has read the clock before this.
-		confirmationTime := int64(0)
-		if reading := o.clock.readTime(); reading.isChecked {
-			confirmationTime = max(reading.latest.Unix(), 0)
-		}
+		confirmation := o.buildConfirmation()
 		for index := range entries {
-			entry := &entries[index]
-			entry.Counter = o.state.NextSequence + uint64(index) + 1
-			entry.Confirmation.Time, entry.Confirmation.WindowDays = confirmationTime, o.state.WindowDays
+			entries[index].Counter, entries[index].Confirmation = o.state.NextSequence+uint64(index)+1, confirmation
 		}
 		close(o.appended)
 		o.appended = make(chan struct{})

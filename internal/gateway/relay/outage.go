@@ -34,6 +34,8 @@ type outageTracker struct {
 	// unresolved has those that this relay has not compared. The last was added at addedAt, by the system clock.
 	unresolved []lane.Span
 	addedAt    time.Time
+	// hasUnchecked is set if a clock that no gateway had confirmed has timed one of them.
+	hasUnchecked bool
 }
 
 func newOutageTracker(queue *outbox.Outbox, hasPeer bool, lastDowntime downtime) (*outageTracker, error) {
@@ -58,9 +60,12 @@ func (t *outageTracker) detectPause() {
 
 // addOutage needs the mutex.
 func (t *outageTracker) addOutage(start time.Time) {
+	isChecked, _ := t.outbox.GetClockState()
 	end := t.outbox.GetLatestTime()
+	t.hasUnchecked = t.hasUnchecked || !isChecked
 	if !t.hasPeer {
 		t.addDowntimes(outbox.AppendSpan(nil, start, end))
+		t.hasUnchecked = false
 		return
 	}
 	t.recent, t.addedAt = outbox.AppendSpan(t.recent, start, end), time.Now()
@@ -77,7 +82,10 @@ func (t *outageTracker) setUnresolved(spans []lane.Span) {
 }
 
 func (t *outageTracker) addDowntimes(spans []lane.Span) {
-	t.outbox.UpdateCoverage(func(coverage outbox.Coverage) outbox.Coverage { return coverage.AddDowntimes(spans) })
+	t.outbox.UpdateCoverage(func(coverage outbox.Coverage) outbox.Coverage {
+		coverage.Unchecked.HasOutage = coverage.Unchecked.HasOutage || t.hasUnchecked
+		return coverage.AddDowntimes(spans)
+	})
 }
 
 // recordRefusal precedes the reply that refuses a till's batch.
@@ -119,9 +127,13 @@ func (t *outageTracker) resolveOutages(peerOutages []lane.Span, sentAt time.Time
 		}
 	}
 	shared = slices.DeleteFunc(shared, func(span lane.Span) bool { return span.Through <= span.Since })
+	if _, wasWrong := t.outbox.GetClockState(); wasWrong && t.hasUnchecked {
+		shared = t.unresolved // Their times are no longer comparable.
+	}
 	if len(shared) > 0 {
 		t.addDowntimes(shared)
 	}
+	t.hasUnchecked = false
 	t.setUnresolved(nil)
 	return true
 }

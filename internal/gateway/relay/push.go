@@ -2,6 +2,7 @@ package relay
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/encoding"
@@ -23,6 +24,8 @@ type push struct {
 	Entries             []outbox.Entry `json:"-"`
 	ChainRevision       uint64         `json:"chain_revision"`
 	Store               outbox.Store   `json:"store,omitzero"`
+	// LateConfirmations is set if they have changed since the receiver's last reply.
+	LateConfirmations map[uint64]outbox.LateConfirmation `json:"late_confirmations,omitempty"`
 	// Recovery is set if the receiver is not known to be reconciled, and with Entries has all of the sender's outbox.
 	Recovery *recovery `json:"recovery,omitempty"`
 }
@@ -37,16 +40,25 @@ type pushReply struct {
 	HasLease bool       `json:"has_lease"`
 	// IsReplicated means that the sender has every transaction that the receiver has confirmed.
 	IsReplicated bool `json:"is_replicated"`
+	// Time is outbox.Outbox.GetSharedTime, for a sender that reaches no gateway.
+	Time time.Time `json:"time,omitzero"`
 	// Outages accompanies State, and has the recent times at which the receiver could not confirm.
-	Outages []lane.Span `json:"outages,omitempty"`
+	// OutageTime is the current time of the clock that has timed them.
+	Outages    []lane.Span `json:"outages,omitempty"`
+	OutageTime time.Time   `json:"outage_time,omitzero"`
 }
 
-// listOutages takes a relay of version 1 to have been down until its start.
+// listOutages returns the receiver's outages by both clocks, since either may be wrong. The sender's shows now. A relay
+// of version 1 counts as down until its start.
 func (p pushReply) listOutages(now time.Time) []lane.Span {
 	if p.Version < peerVersion {
 		return []lane.Span{{Through: now.Add(-p.Uptime).UnixMilli()}}
 	}
-	return p.Outages
+	outages, offset := slices.Clone(p.Outages), now.Sub(p.OutageTime).Milliseconds()
+	for _, span := range p.Outages {
+		outages = append(outages, lane.Span{Since: span.Since + offset, Through: span.Through + offset})
+	}
+	return outages
 }
 
 // encodeBody returns the JSON of p after its length, and then the entries. Decoding those from JSON would take most of
@@ -63,4 +75,17 @@ func decodePush(body []byte) (request push, err error) {
 	}
 	request.Entries, err = outbox.DecodeEntries(&decoder)
 	return request, err
+}
+
+// saveCopies returns once the entries of request, and all that was staged before them, are durable.
+func (r *replicator) saveCopies(request push) error {
+	if r.outbox.StageLateConfirmations(request.LateConfirmations) {
+		if err := r.outbox.CommitIfPossible(); err != nil {
+			return err
+		}
+	}
+	if err := r.outbox.StageCopies(request.Entries); err != nil {
+		return err
+	}
+	return r.outbox.CommitBefore(r.outbox.GetStatus().NextSequence)
 }

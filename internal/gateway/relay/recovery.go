@@ -166,6 +166,8 @@ func saveReconciliation(queue *outbox.Outbox, mark *watermark, coverage outbox.C
 // recordUptime saves the time in each uptimeInterval, and whether the relay is isolated whenever that changes. It
 // stages both when ctx ends.
 func (r *Relay) recordUptime(ctx context.Context) error {
+	// A step back of the clock is saved at once, since the next downtime starts at the saved time.
+	savedTime := r.outbox.GetTime()
 	for savedAt, wasIsolated := time.Now(), r.replicator != nil && r.replicator.wasIsolated; ctx.Err() == nil; {
 		select {
 		case <-time.After(isolationInterval):
@@ -183,10 +185,10 @@ func (r *Relay) recordUptime(ctx context.Context) error {
 		}
 		// The isolation of an earlier process stays recorded until a reconciliation has accounted for it.
 		isIsolated := copyCount == 1 && ctx.Err() == nil || !isReconciled && r.replicator.wasIsolated
-		if isIsolated == wasIsolated && time.Since(savedAt) < uptimeInterval && ctx.Err() == nil {
+		now := r.outbox.GetTime()
+		if isIsolated == wasIsolated && time.Since(savedAt) < uptimeInterval && !now.Before(savedTime) && ctx.Err() == nil {
 			continue
 		}
-		now := r.outbox.GetTime()
 		if isReconciled {
 			stageUptime(r.outbox, now)
 		}
@@ -201,7 +203,7 @@ func (r *Relay) recordUptime(ctx context.Context) error {
 		if err == nil && isReconciled && r.replicator != nil {
 			r.replicator.savedUptime.Store(&now)
 		}
-		savedAt, wasIsolated = time.Now(), isIsolated
+		savedAt, savedTime, wasIsolated = time.Now(), now, isIsolated
 	}
 	return nil
 }

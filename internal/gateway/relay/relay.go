@@ -37,7 +37,7 @@ const (
 type Config struct {
 	Outbox   outbox.Config
 	Lane     string
-	Gateways []*client.Gateway
+	Gateways []outbox.Gateway
 	// Peer is the other relay, with the token of DerivePeerToken. Without one, every transaction has one copy.
 	Peer outbox.Gateway
 	// TrustsPeerSilence asserts that no till reaches a peer that this relay cannot reach. With it, the days between a
@@ -72,7 +72,6 @@ type Relay struct {
 // Open opens the relay's outbox.
 func Open(config Config) (r *Relay, err error) {
 	r = &Relay{}
-	config.Outbox.GetTime = time.Now
 	if !config.ManualTime.IsZero() {
 		r.manualTime.Store(&config.ManualTime)
 		config.Outbox.GetTime = func() time.Time { return *r.manualTime.Load() }
@@ -104,10 +103,8 @@ func (r *Relay) prepareDelivery(openedAt time.Time) (err error) {
 		return err
 	}
 	delivery := outbox.SenderConfig{
-		Lane: r.config.Lane, ListOutages: r.outages.listUnresolved, OnReport: r.reports.routeReport,
-	}
-	for _, gateway := range r.config.Gateways {
-		delivery.Gateways = append(delivery.Gateways, gateway)
+		Lane: r.config.Lane, Gateways: r.config.Gateways, ListOutages: r.outages.listUnresolved,
+		OnReport: r.reports.routeReport,
 	}
 	if r.config.Peer == nil {
 		delivery.CopyCount, err = 1, r.reconcileAlone(lastDowntime)

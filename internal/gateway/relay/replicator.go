@@ -49,6 +49,8 @@ type replicator struct {
 	peerRestarted chan struct{}
 	// onChange is called when the result of getReplication may have changed.
 	onChange func()
+	// peerConfirmations is the last push.LateConfirmations that the peer has saved. Only run uses it.
+	peerConfirmations map[uint64]outbox.LateConfirmation
 
 	mutex   sync.Mutex
 	grantor lease.Grantor
@@ -143,9 +145,12 @@ func (r *replicator) pushEntries(ctx context.Context) (isDrained bool, err error
 		return false, err
 	}
 	if reply.Incarnation != request.ReceiverIncarnation {
-		end, isDrained = r.outbox.FindMissing(reply.Vector), false
+		end, isDrained, r.peerConfirmations = r.outbox.FindMissing(reply.Vector), false, nil
+	} else if request.LateConfirmations != nil {
+		r.peerConfirmations = request.LateConfirmations
 	}
-	if r.applyReply(sentAt, reply, end, isDrained) {
+	hasLearnedTime := r.outbox.ObserveSharedTime(reply.Time, sentAt)
+	if r.applyReply(sentAt, reply, end, isDrained) || hasLearnedTime {
 		err = r.outbox.CommitIfPossible()
 	}
 	return isDrained, err
@@ -176,6 +181,9 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 	request.Entries = slices.DeleteFunc(entries, func(entry outbox.Entry) bool {
 		return entry.Counter <= r.peerVector[entry.Writer]
 	})
+	if late := r.outbox.GetLateConfirmations(); !maps.Equal(late, r.peerConfirmations) {
+		request.LateConfirmations = late
+	}
 	if r.peerVersion < peerVersion {
 		for index := range request.Entries {
 			request.Entries[index].Confirmation = lane.Confirmation{}
@@ -246,7 +254,7 @@ func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, i
 		if now := r.outbox.GetTime().Truncate(time.Minute); hasEverything && !reply.State.Time.IsZero() {
 			r.lastSeen.WitnessedAt = slices.MinFunc([]time.Time{reply.State.Time, now}, time.Time.Compare)
 		}
-		if r.isReconciled && r.outages.resolveOutages(reply.listOutages(r.outbox.GetLatestTime()), sentAt) {
+		if r.isReconciled && r.outages.resolveOutages(reply.listOutages(r.outbox.GetTime()), sentAt) {
 			needsCommit = true
 			r.onChange()
 		}
@@ -269,15 +277,13 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 		return reply, err
 	}
 	reply.Version, reply.Incarnation, reply.Uptime = peerVersion, r.outbox.GetIncarnation(), time.Since(r.openedAt)
+	reply.Time = r.outbox.GetSharedTime()
 	stagedThrough := r.getStagedThrough().Truncate(time.Minute)
 	if request.ReceiverIncarnation != reply.Incarnation {
 		reply.Vector, request.Entries, request.Recovery = r.outbox.GetVector(), nil, nil
 	}
 	r.outbox.RaiseChainRevision(request.ChainRevision)
-	if err := r.outbox.StageCopies(request.Entries); err != nil {
-		return reply, err
-	}
-	if err := r.outbox.CommitBefore(r.outbox.GetStatus().NextSequence); err != nil {
+	if err := r.saveCopies(request); err != nil {
 		return reply, err
 	}
 	r.mutex.Lock()
@@ -298,7 +304,7 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	if status := r.outbox.GetStatus(); r.isReconciled {
 		cursor := outbox.Cursor{Incarnation: savedIncarnation, Sequence: status.CommittedSequence}
 		reply.State = &peerState{cursor, status.Coverage, stagedThrough, *r.savedUptime.Load()}
-		reply.Outages = r.outages.listRecent()
+		reply.Outages, reply.OutageTime = r.outages.listRecent(), r.outbox.GetTime()
 	}
 	reply.HasLease = r.grantor.Grant(time.Now())
 	return reply, nil

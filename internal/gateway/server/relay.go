@@ -3,6 +3,7 @@ package server
 import (
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,13 +13,14 @@ import (
 )
 
 type relayServer struct {
-	node      *relay.Relay
-	admission *admission
+	node        *relay.Relay
+	admission   *admission
+	localSuffix string
 }
 
 // NewRelayHandler returns the handler of a relay, which serves the tills' endpoints under the gateway's limits.
 func NewRelayHandler(node *relay.Relay, posToken, adminToken, localSuffix, peerToken string) http.Handler {
-	s := relayServer{node, newAdmission()}
+	s := relayServer{node, newAdmission(), localSuffix}
 	admin, till := httpapi.Token{Name: "admin", Value: adminToken}, httpapi.Token{Name: "POS", Value: posToken}
 	local := httpapi.Token{Name: "admin", Value: adminToken + localSuffix}
 	registry := prometheus.NewRegistry()
@@ -28,8 +30,8 @@ func NewRelayHandler(node *relay.Relay, posToken, adminToken, localSuffix, peerT
 		}, func() float64 { return float64(node.GetStatus().CopyCount) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "storesum_relay_delivered_through_timestamp_seconds",
-			Help: "Time until which a gateway has every transaction of the lane, or 0.",
-		}, func() float64 { return float64(max(node.GetStatus().DeliveredThrough.Unix(), 0)) }))
+			Help: "Time until which a gateway has every transaction of the outbox, or 0.",
+		}, func() float64 { return float64(max(node.GetRemoteStatus().DeliveredThrough.Unix(), 0)) }))
 	mux := httpapi.NewMux(node.CheckReady, registry)
 	addRoute := func(pattern string, handler route, tokens ...httpapi.Token) {
 		// No route has a query parameter: history and lanes go to the gateway itself.
@@ -72,6 +74,9 @@ func (s relayServer) postPush(writer http.ResponseWriter, request *http.Request)
 	return s.node.ReceivePush(body)
 }
 
-func (s relayServer) getStatus(http.ResponseWriter, *http.Request) (any, error) {
-	return s.node.GetStatus(), nil
+func (s relayServer) getStatus(_ http.ResponseWriter, request *http.Request) (any, error) {
+	if strings.HasSuffix(httpapi.GetBearerToken(request), s.localSuffix) && hasLocalOrigin(request) {
+		return s.node.GetStatus(), nil
+	}
+	return s.node.GetRemoteStatus(), nil
 }
