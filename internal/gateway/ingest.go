@@ -122,6 +122,9 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			continue
 		case isRejected:
 			rejected.Line, rejected.ID = line.Number, line.ID+member.idSuffixes[line.Number]
+			if rejected.lacksOriginal {
+				linkedIDs = append(linkedIDs, line.OriginalID)
+			}
 			switch isNew := e.saveRejection(line, rejected, arrived, resubmitted); {
 			case !isNew:
 				member.countDuplicate(&report, line)
@@ -158,7 +161,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		if saved != &scratch && e.state.Recovery.IsProven(e.getDay(saved.Time)) {
 			continue
 		}
-		linkedIDs, err = e.links.AppendLinkedIDs(linkedIDs, saved)
+		linkedIDs, err = e.links.AppendLinkedIDs(e.appendWaitingReceipt(linkedIDs, saved), saved)
 		if err != nil {
 			return nil, err
 		}

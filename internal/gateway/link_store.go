@@ -24,6 +24,15 @@ func (s linkStore) MayBeReplayed(r *link.Record) bool {
 	return s.state.Recovery.mayHold(r) && s.hasLanes(r.Day)
 }
 
+func (s linkStore) ListWaitingVoidTimes(originalID string) (times []int64) {
+	for _, sequence := range s.rejected.voidsByOriginalID[originalID] {
+		if entry := s.rejected.getEntry(sequence); entry != nil {
+			times = append(times, entry.Transaction.Time.Unix())
+		}
+	}
+	return times
+}
+
 func (s linkStore) AppendRecord(r *link.Record) error { return s.appendRecord(r) }
 func (s linkStore) IsSaleDeleted(r *link.Record) bool { return s.isSaleDeleted(r) }
 func (s linkStore) MayBeAdopted(r *link.Record) bool  { return s.state.Recovery.mayHold(r) }

@@ -211,6 +211,10 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 			entry.Day, entry.OtherDay = entry.OtherDay, 0
 		}
 		entry.clearOriginalDay(days)
+		entry.PossibleDays = slices.DeleteFunc(slices.Clone(entry.PossibleDays), days.Contains)
+		if days.Contains(entry.Day) && len(entry.PossibleDays) > 0 {
+			entry.Day, entry.PossibleDays = entry.PossibleDays[0], entry.PossibleDays[1:]
+		}
 		entry.RevisedDays = slices.DeleteFunc(slices.Clone(entry.RevisedDays), days.Contains)
 		if entry.isWaitingVoid() && days.Contains(entry.Day) {
 			entry.HidesNoAmount = true

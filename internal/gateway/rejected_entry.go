@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -15,8 +16,10 @@ type RejectedEntry struct {
 	Message  string   `json:"message"`
 	Day      cell.Day `json:"day"` // The business date that is listed as a gap.
 	// OtherDay, if not 0, is the day of arrival, or the date by another clock than the gateway's. It is a gap too.
-	OtherDay   cell.Day  `json:"other_day,omitzero"`
-	RejectedAt time.Time `json:"rejected_at"`
+	OtherDay cell.Day `json:"other_day,omitzero"`
+	// PossibleDays are the other days that a line without a valid time may be of. They are gaps too.
+	PossibleDays []cell.Day `json:"possible_days,omitempty"`
+	RejectedAt   time.Time  `json:"rejected_at"`
 	// ConfirmedAt is when a relay confirmed a malformed or misdated line that another gateway may have rejected before.
 	ConfirmedAt time.Time `json:"confirmed_at,omitzero"`
 	// HidesNoAmount marks an entry whose days are no gaps.
@@ -55,8 +58,9 @@ func (e *RejectedEntry) isRepeatOf(other *RejectedEntry) bool {
 		return false
 	}
 	if e.Transaction == nil || other.Transaction == nil {
-		addsVoidGap := e.IsMalformedVoid && (!other.IsMalformedVoid || e.OtherDay != other.OtherDay)
-		return e.Transaction == other.Transaction && !addsVoidGap && (e.OriginalID == "" || e.OriginalID == other.OriginalID)
+		addsGap := e.IsMalformedVoid && (!other.IsMalformedVoid || e.OtherDay != other.OtherDay) ||
+			!slices.Equal(e.PossibleDays, other.PossibleDays) && len(e.PossibleDays) > 0
+		return e.Transaction == other.Transaction && !addsGap && (e.OriginalID == "" || e.OriginalID == other.OriginalID)
 	}
 	return e.Transaction.HashContent() == other.Transaction.HashContent()
 }
@@ -74,6 +78,9 @@ func (e *RejectedEntry) addDaysTo(days *daySet) {
 		return
 	}
 	for _, day := range e.RevisedDays {
+		days.add(day, day)
+	}
+	for _, day := range e.PossibleDays {
 		days.add(day, day)
 	}
 	days.add(e.Day, e.Day)

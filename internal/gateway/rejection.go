@@ -32,6 +32,8 @@ type Rejection struct {
 
 	// isOfDeletedDay marks a transaction of a day whose raw data is gone, and lacksOriginal a void of an unknown id.
 	isOfDeletedDay, lacksOriginal bool
+	// hidesNoAmount marks such a void if it would change nothing without its original.
+	hidesNoAmount bool
 	// isMisdated marks a time outside the correction window.
 	isMisdated bool
 	// originalDay is the day of the transaction that a rejected void may mean, or 0.
@@ -76,9 +78,9 @@ func (e *engine) saveRejection(
 
 func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arrival) RejectedEntry {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
-	entry.HidesNoAmount = rejected.lacksOriginal
+	entry.HidesNoAmount = rejected.hidesNoAmount
 	entry.OriginalID = getUnknownOriginalID(line, rejected)
-	if line.Type == pos.Void && !entry.HidesNoAmount {
+	if line.Type == pos.Void && !rejected.lacksOriginal {
 		entry.ReceiptID = line.OriginalID
 	}
 	if line.ID == "" && line.Type == pos.Void {
@@ -104,6 +106,11 @@ func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arriva
 	if entry.OtherDay == entry.Day {
 		entry.OtherDay = 0
 	}
+	if line.LenientTime != nil {
+		entry.PossibleDays = slices.DeleteFunc(e.listPossibleDays(*line.LenientTime, clock.now), func(day cell.Day) bool {
+			return day == entry.Day || day == entry.OtherDay
+		})
+	}
 	if line.Err == nil {
 		entry.Transaction = new(e.shoppers.hashTransaction(line.Transaction))
 	}
@@ -111,6 +118,20 @@ func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arriva
 		entry.ConfirmedAt = time.Unix(arrived.confirmation.Time, 0).UTC()
 	}
 	return entry
+}
+
+// listPossibleDays returns the days that a line without a valid time may be of, if it arrives at now: those that it
+// seems to state or, without any, those whose late window is open.
+func (e *engine) listPossibleDays(stated pos.LenientTime, now time.Time) []cell.Day {
+	var days daySet
+	today := e.getDay(now.Unix())
+	for _, instant := range stated.ListInstants(e.store.Calendar.GetLocation(today)) {
+		days.add(e.getDay(instant.Unix()), e.getDay(instant.Unix()))
+	}
+	if len(days) == 0 {
+		days.add(e.getDay(now.Add(-e.catalog.GetLateWindow()).Unix()), today)
+	}
+	return slices.Collect(days.iterateDays)
 }
 
 // flushRejections prepares the changes of the rejected list for the next commit, and updates its gaps.

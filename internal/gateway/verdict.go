@@ -178,6 +178,14 @@ func (e *engine) adoptVerdicts(adopted *summaryBuilder) {
 		judged = judgedTime{days, adopted.releasedThrough, adopted.gaps[wire.Gap_REJECTED_TRANSACTIONS]}
 	}
 	e.state.Lanes.Judged = judged
+	for index := range e.rejected.Entries { // See wasVoidApplied.
+		entry := &e.rejected.Entries[index]
+		lacksOriginal := entry.isWaitingVoid() && entry.ReceiptID == ""
+		if lacksOriginal && !entry.HidesNoAmount && entry.Day < e.getDay(judged.Through) &&
+			judged.Days.contains(entry.Day) && !judged.RejectedDays.contains(entry.Day) {
+			entry.HidesNoAmount, e.rejected.needsSnapshot = true, true
+		}
+	}
 	if len(e.rejected.removeEntries(e.wasResolved)) > 0 {
 		e.rejected.needsSnapshot = true
 	}

@@ -7,21 +7,23 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/link"
 )
 
 // checkVoid drops the lines of a new void that has an original. Any other is a return of its own lines until its
-// original arrives. It is rejected if it has none, or if it may repeat the void of a deleted transaction.
+// original arrives. It is rejected if they refund nothing, or if it may repeat the void of a deleted transaction.
 func (e *engine) checkVoid(added *link.Record) error {
 	if err := cmp.Or(e.checkSharedOriginalID(added), e.checkVoidedVoid(added)); err != nil {
 		return err
 	}
 	original, err := e.links.FindOriginal(added.OriginalID)
-	isReturn := added.SumLines().Cents > 0
-	if isReturn && original == nil && err == nil {
+	hasAmount := slices.ContainsFunc(added.Lines, func(line basket.Line) bool { return line.AmountCents != 0 })
+	if hasAmount && original == nil && err == nil {
 		var isRepeat bool
 		isRepeat, err = e.links.IsDeletedOriginalVoided(added.OriginalID)
-		isReturn = !isRepeat
+		hasAmount = !isRepeat
 	}
 	switch {
 	case err != nil:
@@ -29,7 +31,7 @@ func (e *engine) checkVoid(added *link.Record) error {
 	case original != nil && !link.PrecedesOriginal(added, original):
 		added.Lines = nil
 		return e.checkDeletedVoidedSale(original)
-	case isReturn:
+	case hasAmount && added.SumLines().Cents > 0:
 		return nil
 	case original != nil:
 		rejected := newRejection(CodeInvalid, "the void is dated over %d minutes before the transaction with its "+
@@ -40,8 +42,16 @@ func (e *engine) checkVoid(added *link.Record) error {
 	}
 	rejected := newRejection(CodeInvalid, "original_id %q of the void is not a recorded sale or return; "+
 		"the void takes effect when that arrives", added.OriginalID)
-	rejected.lacksOriginal = true
+	rejected.lacksOriginal, rejected.hidesNoAmount = true, !hasAmount || e.wasVoidApplied(added.Day)
 	return rejected
+}
+
+// wasVoidApplied reports whether the adopted cells have the effect of each replayed void of day. A replay can begin
+// between a void and its original, which the lost gateway had: otherwise it would have listed a gap.
+func (e *engine) wasVoidApplied(day cell.Day) bool {
+	current := &e.state.Recovery
+	return current.Horizon != 0 && current.FirstDay <= day && day < e.getDay(current.Horizon) &&
+		!e.rejected.EvictedDays.contains(day)
 }
 
 // checkDeletedVoidedSale rejects the void of original if that is a return whose sale is voided and deleted. The sale's
@@ -107,4 +117,12 @@ func (e *engine) checkVoidedVoid(void *link.Record) error {
 		"send the correction as a sale or return with the id of this void", voided.ID)
 	rejected.originalDay = cmp.Or(original, voided).Day
 	return rejected
+}
+
+// appendWaitingReceipt appends the id of the receipt that saved is a later part of, if a void waits for that id.
+func (e *engine) appendWaitingReceipt(ids []string, saved *link.Record) []string {
+	if id := saved.GetReceiptID(); len(e.rejected.voidsByOriginalID[id]) > 0 {
+		return append(ids, id)
+	}
+	return ids
 }

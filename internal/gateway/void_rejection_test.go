@@ -144,7 +144,7 @@ func TestGapOfAMalformedVoidCoversItsSaleUntilItIsCorrected(t *testing.T) {
 	s.requireNoError(err)
 	s.restart(s.disk.CopyFiles())
 	s.closeWithTotals(0, 2000, 0, 20)
-	s.requireGaps("rejected_transactions 0..0, rejected_transactions 2..2")
+	s.requireGaps("rejected_transactions 0..2") // The late window of day 1 is open.
 	s.send(newVoid("v", "d0-0", 2*oneDay))
 	s.requireGaps("")
 }

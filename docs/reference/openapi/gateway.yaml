@@ -315,7 +315,7 @@ paths:
       summary: The unresolved rejected transactions, oldest first
       responses:
         "200":
-          description: The entries. A remote caller gets only sequence, code, day, other_day and hides_no_amount.
+          description: The entries. A remote caller gets only sequence, code, day, other_day, possible_days and hides_no_amount.
           content:
             application/json:
               schema:
@@ -333,6 +333,8 @@ paths:
                         message: {type: string}
                         day: {type: string, format: date, description: The business date that is listed as a gap.}
                         other_day: {type: string, format: date, description: "The day of arrival or the date by another clock, also a gap."}
+                        possible_days: {type: array, items: {type: string, format: date}, description: "The other days that a line without a valid time may be of, also gaps."}
+                        confirmed_at: {type: string, format: date-time, description: "When a relay confirmed a line that it has sent again."}
                         hides_no_amount: {type: boolean, description: "If true, neither day is a gap."}
                         is_malformed_void: {type: boolean, description: "If true, control totals do not end its gap."}
                         voided_id: {type: string, description: "The original of a void without an id. Any void of it resolves the entry."}

@@ -71,7 +71,7 @@ func (l *Linker) indexSentID(position txlog.Position, payload []byte) error {
 	if !r.mayFollowMissingPart() {
 		return nil
 	}
-	return l.insertBounded(getPartKey(HashID(r.getReceiptID()), r.Time), position)
+	return l.insertBounded(getPartKey(HashID(r.GetReceiptID()), r.Time), position)
 }
 
 // insertBounded indexes position under a key that any number of transactions can share.

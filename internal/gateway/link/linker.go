@@ -43,6 +43,8 @@ type Store interface {
 	MayBeReplayed(r *Record) bool
 	// IsExpired reports whether the hourly cells of day are gone, so that no refund can revise them.
 	IsExpired(day cell.Day) bool
+	// ListWaitingVoidTimes returns the times, in Unix seconds, of the unsaved voids that wait for originalID.
+	ListWaitingVoidTimes(originalID string) []int64
 	GetCalendar() calendar.Calendar
 	// GetWindow returns the length of the correction window.
 	GetWindow() time.Duration

@@ -37,6 +37,8 @@ func (*memoryStore) IsExpired(cell.Day) bool        { return false }
 func (*memoryStore) GetCalendar() calendar.Calendar { return storeCalendar }
 func (*memoryStore) GetWindow() time.Duration       { return 30 * oneDay }
 
+func (*memoryStore) ListWaitingVoidTimes(string) []int64 { return nil }
+
 func (s *memoryStore) ReadRecord(position txlog.Position) (*Record, error) {
 	r := &Record{}
 	return r, r.Decode(position, s.payloads[position])

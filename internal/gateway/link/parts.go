@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,15 +11,18 @@ import (
 
 // The parts of a receipt have one time, and the ids ID, ID/2, ID/3 and so on. A void of ID voids each that is saved.
 
-// getReceiptID returns the id of the first part of an exchange if r may be a later one, and otherwise "".
-func (r *Record) getReceiptID() string {
+// maxLowestPartNumber bounds the search for a part of a receipt whose first part, and so whose time, is unknown.
+const maxLowestPartNumber = 32
+
+// GetReceiptID returns the id of the first part of an exchange if r may be a later one, and otherwise "".
+func (r *Record) GetReceiptID() string {
 	id := r.getSentID()
 	return id[:max(strings.LastIndexByte(id, '/'), 0)]
 }
 
 // mayFollowMissingPart reports whether the id of r ends with a part number from 3 on.
 func (r *Record) mayFollowMissingPart() bool {
-	suffix, isPart := strings.CutPrefix(r.getSentID(), r.getReceiptID()+"/")
+	suffix, isPart := strings.CutPrefix(r.getSentID(), r.GetReceiptID()+"/")
 	number, _ := strconv.Atoi(suffix)
 	return isPart && number >= 3 && strconv.Itoa(number) == suffix
 }
@@ -38,7 +42,7 @@ func (l *Linker) listLaterParts(first *Record) ([]*Record, error) {
 		parts = append(parts, part)
 	}
 	indexed, err := l.findRecords(func(r *Record) bool {
-		return r.getReceiptID() == first.getSentID() && r.Time == first.Time && !r.IsDerived() &&
+		return r.GetReceiptID() == first.getSentID() && r.Time == first.Time && !r.IsDerived() &&
 			(r.Kind == KindSale || r.Kind == KindReturn)
 	}, getPartKey(HashID(first.getSentID()), first.Time))
 	for _, part := range indexed {
@@ -65,7 +69,7 @@ func (l *Linker) findPart(first *Record, number int) (*Record, error) {
 func (l *Linker) visitParts(id string, visit func(part *Record, voidTime int64) error) error {
 	first, err := l.FindOriginal(id)
 	if first == nil {
-		return err
+		return cmp.Or(err, l.visitPartsWithoutFirst(id, visit))
 	}
 	var laterParts []*Record
 	void, err := l.FindVoid(first)
@@ -75,6 +79,34 @@ func (l *Linker) visitParts(id string, visit func(part *Record, voidTime int64) 
 	for _, part := range slices.Insert(laterParts, 0, first) {
 		if err == nil {
 			err = visit(part, void.Time)
+		}
+	}
+	return err
+}
+
+// visitPartsWithoutFirst visits the saved parts of the receipt with id, if a void waits for its first part. Otherwise
+// they would count meanwhile, and a release would turn their cancellation into a refund.
+func (l *Linker) visitPartsWithoutFirst(id string, visit func(part *Record, voidTime int64) error) error {
+	voidTimes := l.store.ListWaitingVoidTimes(id)
+	if len(voidTimes) == 0 {
+		return nil
+	}
+	var lowest *Record
+	owner, err := l.FindTransaction(id)
+	for number := 2; number <= maxLowestPartNumber && lowest == nil && owner == nil && err == nil; number++ {
+		lowest, err = l.FindOriginal(id + "/" + strconv.Itoa(number))
+	}
+	if lowest == nil {
+		return err
+	}
+	voidTimes = slices.DeleteFunc(voidTimes, func(t int64) bool { return PrecedesOriginal(&Record{Time: t}, lowest) })
+	if len(voidTimes) == 0 {
+		return nil
+	}
+	parts, err := l.listLaterParts(&Record{ID: id, Time: lowest.Time})
+	for _, part := range parts {
+		if err == nil {
+			err = visit(part, slices.Min(voidTimes))
 		}
 	}
 	return err

@@ -53,7 +53,7 @@ func (l *Linker) FindVoid(original *Record) (VoidState, error) {
 		return state, err
 	}
 	conflicts, err := l.findConflictTimes(original.getSentID(), original.Time)
-	receiptConflicts, receiptErr := l.findConflictTimes(original.getReceiptID(), original.Time)
+	receiptConflicts, receiptErr := l.findConflictTimes(original.GetReceiptID(), original.Time)
 	err = cmp.Or(err, receiptErr)
 	for _, r := range records {
 		isLater := r.Sequence > original.Sequence
@@ -114,9 +114,9 @@ func (l *Linker) IsDeletedOriginalVoided(id string) (bool, error) {
 // record refers to, which are nearly all.
 func (l *Linker) AppendLinkedIDs(ids []string, r *Record) ([]string, error) {
 	if r.SuffixBytes > 0 { // The voids of its receipt may be saved under any suffix, or none.
-		ids = append(ids, r.getSentID(), r.getReceiptID())
+		ids = append(ids, r.getSentID(), r.GetReceiptID())
 	}
-	for _, id := range [...]string{r.getReceiptID(), r.ID, r.OriginalID} {
+	for _, id := range [...]string{r.GetReceiptID(), r.ID, r.OriginalID} {
 		if id == "" {
 			continue
 		}

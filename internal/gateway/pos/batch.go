@@ -24,8 +24,10 @@ var parallelParseMutex sync.Mutex
 type Line struct {
 	Number int // 1-based; blank lines count.
 	Transaction
-	Err  error
-	text []byte
+	Err error
+	// LenientTime is set only with Err, and without a Time.
+	LenientTime *LenientTime
+	text        []byte
 }
 
 // CheckCurrency makes l malformed if it names another currency than expected, the chain's. An empty one matches any.
@@ -66,6 +68,9 @@ func ParseBatch(body []byte) ([]Line, error) {
 			for index := range share {
 				line := &share[index]
 				line.Transaction, line.Err = Parse(line.text)
+				if line.Time.IsZero() {
+					line.LenientTime = new(findLenientTime(line.text))
+				}
 				line.text = nil
 			}
 		})

@@ -24,6 +24,8 @@ const (
 	MaxLineBytes     = 1 << 20
 )
 
+const minYear, maxYear = 1971, 2148
+
 // Type is the kind of a transaction.
 type Type string
 
@@ -122,7 +124,8 @@ func ParseTime(text string) (time.Time, error) {
 	}
 	// time.Parse accepts an offset of 24 hours, which RFC 3339 and time.Time.MarshalJSON do not.
 	_, offsetSeconds := instant.Zone()
-	if err != nil || max(offsetSeconds, -offsetSeconds) >= 24*60*60 || instant.Year() < 1971 || instant.Year() > 2148 {
+	if err != nil || max(offsetSeconds, -offsetSeconds) >= 24*60*60 || instant.Year() < minYear ||
+		instant.Year() > maxYear {
 		return time.Time{}, fmt.Errorf(`"time" is %.40q; expected RFC 3339 with a UTC offset under 24 hours and a year `+
 			`from 1971 to 2148, such as "2027-01-07T14:05:09-06:00"`, text)
 	}

@@ -176,11 +176,12 @@ func (s *server) getCells(_ http.ResponseWriter, request *http.Request) (any, er
 // remoteRejectedEntry has the only fields of a gateway.RejectedEntry that may leave the store. An id, a message or a
 // time can name a basket or quote a shopper id.
 type remoteRejectedEntry struct {
-	Sequence      int64    `json:"sequence"`
-	Code          string   `json:"code"`
-	Day           cell.Day `json:"day"`
-	OtherDay      cell.Day `json:"other_day,omitzero"`
-	HidesNoAmount bool     `json:"hides_no_amount,omitempty"`
+	Sequence      int64      `json:"sequence"`
+	Code          string     `json:"code"`
+	Day           cell.Day   `json:"day"`
+	OtherDay      cell.Day   `json:"other_day,omitzero"`
+	PossibleDays  []cell.Day `json:"possible_days,omitempty"`
+	HidesNoAmount bool       `json:"hides_no_amount,omitempty"`
 }
 
 func (s *server) getRejected(_ http.ResponseWriter, request *http.Request) (any, error) {
@@ -190,7 +191,9 @@ func (s *server) getRejected(_ http.ResponseWriter, request *http.Request) (any,
 	}
 	remoteEntries := make([]remoteRejectedEntry, len(entries))
 	for index, entry := range entries {
-		remoteEntries[index] = remoteRejectedEntry{entry.Sequence, entry.Code, entry.Day, entry.OtherDay, entry.HidesNoAmount}
+		remoteEntries[index] = remoteRejectedEntry{
+			entry.Sequence, entry.Code, entry.Day, entry.OtherDay, entry.PossibleDays, entry.HidesNoAmount,
+		}
 	}
 	return map[string]any{"rejected": remoteEntries}, err
 }
