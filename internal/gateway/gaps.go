@@ -45,6 +45,8 @@ type coverageState struct {
 	// EmptyStart is the start, in Unix seconds, of the last process that ran before the first transaction, or 0.
 	EmptyStart int64    `json:"empty_start,omitempty"`
 	Activity   activity `json:"activity,omitempty"`
+	// AdoptedActivity is the part of Activity that the log lacks. A replayed transaction replaces one of those.
+	AdoptedActivity activity `json:"adopted_activity,omitempty"`
 	// Intervals lacks the days that were adopted, or that an earlier release recorded.
 	Intervals map[cell.Day]*busyIntervals `json:"intervals,omitempty"`
 	// ExplainedDays are no gap for their silence: the store closed them with control totals, the operator cleared them,
@@ -162,6 +164,9 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 	if base.RecordingSince == 0 {
 		e.extendRecordingToDay(days[0].Day)
 	}
+	// Older days are neither replayed by a lane, nor references of a current day.
+	maxReplayedDayCount := max(e.getDay(e.clock.now.Unix())-e.getReplayStart(), maxReferenceDayCount*cell.DaysPerWeek)
+	e.state.AdoptedActivity = activity{}
 	for _, info := range days {
 		cells, err := e.cells.ReadDay(info.Day)
 		if err != nil {
@@ -174,8 +179,16 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 			}
 		}
 		counts := e.state.Activity.getCounts(info.Day)
-		for hour := range counts {
-			counts[hour] = max(counts[hour], footfalls[hour])
+		var unlogged hourlyCounts
+		for hour, loggedCount := range counts {
+			counts[hour] = max(loggedCount, footfalls[hour])
+			if e.state.Received[info.Day].TransactionCount == 0 { // Its counts are those of deleted transactions.
+				loggedCount = 0
+			}
+			unlogged[hour] = counts[hour] - loggedCount
+		}
+		if unlogged != (hourlyCounts{}) && days[len(days)-1].Day-info.Day <= maxReplayedDayCount {
+			e.state.AdoptedActivity[info.Day] = &unlogged
 		}
 	}
 	silentDays := newSummaryBuilder(base).gaps[wire.Gap_NO_TRANSACTIONS]

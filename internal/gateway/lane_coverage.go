@@ -53,6 +53,13 @@ func (s *session) hasLanes(day cell.Day) bool {
 	return slices.ContainsFunc(s.store.Lanes, func(listed chain.Lane) bool { return listed.IsExpected(day) })
 }
 
+// hasRelay reports whether a lane of day confirms to tills. Its claim does not show that they have reached it.
+func (e *engine) hasRelay(day cell.Day) bool {
+	return slices.ContainsFunc(e.store.Lanes, func(listed chain.Lane) bool {
+		return listed.IsExpected(day) && e.state.Lanes.Cursors[listed.ID].CopyCount != 0
+	})
+}
+
 // isCoveredUntil reports whether day has lanes, and each has reported its time before limit, in Unix seconds.
 func (e *engine) isCoveredUntil(day cell.Day, limit int64) bool {
 	return e.isCoveredBetween(day, 0, limit)
@@ -102,7 +109,9 @@ func (e *engine) refreshLaneCoverage() {
 		switch isCovered := e.isCoveredUntil(day, through); {
 		case isCovered && day < e.getDay(through):
 			e.state.Lanes.CoveredDays.add(day, day)
-			e.state.ExplainedDays.add(day, day)
+			if !e.hasRelay(day) {
+				e.state.ExplainedDays.add(day, day)
+			}
 			e.needsCheckpoint = true
 		case !isCovered && e.needsLaneEvidence(day):
 			gaps[wire.Gap_MISSING_LANE].add(day, day)

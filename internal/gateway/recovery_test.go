@@ -22,6 +22,6 @@ func TestReplayOfTwoWindowsEndsEveryFlag(t *testing.T) {
 	s.closeWithTotals(1, 2210, 100, 20)
 	s.closeWithCounts(journal, 1, 8)
 	s.requireUnverifiedDays("")
-	s.requireGaps("no_transactions 8..8")
+	s.requireGaps("") // The usual 20 sales are under minUsualCount.
 	s.requireRefunds(0, "100")
 }

@@ -38,7 +38,13 @@ func (e *engine) countActivity(r *link.Record) {
 		if e.state.Activity[r.Day] == nil {
 			e.markFirstDay(r)
 		}
-		e.state.Activity.getCounts(r.Day)[r.Slot%cell.HoursPerDay]++
+		hour := r.Slot % cell.HoursPerDay
+		adopted, current := e.state.AdoptedActivity[r.Day], &e.state.Recovery
+		if adopted != nil && adopted[hour] > 0 && current.IsLogApplied && current.mayHold(r) {
+			adopted[hour]--
+		} else {
+			e.state.Activity.getCounts(r.Day)[hour]++
+		}
 		e.markInterval(r)
 	}
 }
@@ -103,7 +109,8 @@ func (e *engine) classifySilence() (gapDays, closureDays daySet) {
 	})
 	adoptedDays := slices.Clone(e.state.AdoptedSilentDays)
 	adoptedDays.removeAll(e.state.ExplainedDays)
-	adoptedDays.removeAll(e.state.VerifiedDays) // The log has them whole, so findSilentDays decides.
+	// The log has these whole, so findSilentDays decides.
+	adoptedDays.removeAll(slices.Concat(e.state.VerifiedDays, e.state.Lanes.CoveredDays))
 	candidateDays := slices.Clone(adoptedDays)
 	if hasClosure {
 		candidateDays.addAll(e.findSilentDays(func(cell.Day) bool { return true }))
@@ -120,8 +127,8 @@ func (e *engine) classifySilence() (gapDays, closureDays daySet) {
 
 // findSilentDays returns the days of the silent runs, before the released-through time, in which the store usually has
 // minUsualCount transactions. Until its history has that many in all, it returns each whole silent day. It skips
-// ExplainedDays, those that the lanes cover, and those for which isExpected is false. It reads only the state, so late
-// transactions revise it.
+// ExplainedDays, those that the tills' own lanes cover, and those for which isExpected is false. It reads only the
+// state, so late transactions revise it.
 func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays daySet) {
 	if len(e.state.Activity) == 0 {
 		return nil
@@ -147,7 +154,7 @@ func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays dayS
 	for day := slices.Min(slices.Collect(maps.Keys(e.state.Activity))); day <= lastDay; day++ {
 		counts := e.state.Activity[day]
 		switch {
-		case !isExpected(day) || e.state.ExplainedDays.contains(day) || e.isCoveredUntil(day, through):
+		case !isExpected(day) || e.state.ExplainedDays.contains(day) || e.isCoveredUntil(day, through) && !e.hasRelay(day):
 			if counts != nil {
 				run = silentRun{}
 			}

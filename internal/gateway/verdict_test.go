@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
@@ -20,6 +21,15 @@ func (s *laneStore) confirmInRelay(
 	}
 	o.lines = append(o.lines, transactions...)
 	o.confirmations = append(o.confirmations, slices.Repeat([]lane.Confirmation{confirmation}, len(transactions))...)
+}
+
+// newShutLaneStore is newSyncedLaneStore with a closure from day 2 on, since a relay's claim explains no silence.
+func newShutLaneStore(t *testing.T) *laneStore {
+	s := newSyncedLaneStore(t)
+	s.editStore(func(store *chain.Store) {
+		store.Closures = []cell.DayRange{{First: getTestDay(2), Last: getTestDay(99)}}
+	})
+	return s
 }
 
 func TestLaterDeliveryCountsNoRejectedAndCorrectedSale(t *testing.T) {
@@ -38,7 +48,7 @@ func TestLaterDeliveryCountsNoRejectedAndCorrectedSale(t *testing.T) {
 			},
 		} {
 			t.Run(name+" with "+correctedPrefix+" ids", func(t *testing.T) {
-				s := newSyncedLaneStore(t)
+				s := newShutLaneStore(t)
 				s.confirmInRelay(s.a, s.a, saleTime, slices.Concat(misdated, corrected)...)
 				s.sendHeartbeats()
 				for _, sale := range misdated {
@@ -65,7 +75,7 @@ func TestRejectionIsAGapOfTheDayOfItsConfirmation(t *testing.T) {
 	const saleTime = oneDay + 20*time.Hour
 	for name, isReplay := range map[string]bool{"backlog": false, "replay": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newSyncedLaneStore(t)
+			s := newShutLaneStore(t)
 			s.confirmInRelay(s.a, s.a, saleTime, newSale("reset-clock", -400*oneDay, 100))
 			if isReplay {
 				s.replaceDisk(nil)
@@ -78,7 +88,7 @@ func TestRejectionIsAGapOfTheDayOfItsConfirmation(t *testing.T) {
 
 func TestPeersCopiesOfDeletedDaysAreDuplicates(t *testing.T) {
 	const saleTime = oneDay + 10*time.Hour + 30*time.Minute
-	s, sales := newSyncedLaneStore(t), newSales("copied", 20, saleTime)
+	s, sales := newShutLaneStore(t), newSales("copied", 20, saleTime)
 	s.confirmInRelay(s.a, s.a, saleTime, sales...)
 	for _, day := range []time.Duration{2, 40, 41} {
 		s.reportUntil(day*oneDay+9*time.Hour, s.a, s.b)
