@@ -26,6 +26,7 @@ func (n *Node) listRevocations(content register.Content) *bundle.Revocations {
 		serials, tokenDigests, isSharedTokenRevoked := fork.ListRevocations()
 		revocations.Serials = append(revocations.Serials, serials...)
 		revocations.TokenDigests = append(revocations.TokenDigests, tokenDigests...)
+		revocations.Users = append(revocations.Users, fork.ListUserDigests()...)
 		if isSharedTokenRevoked {
 			revocations.SharedDigests = append(revocations.SharedDigests, chain.HashToken(n.config.Bundle.AnalystToken))
 		}

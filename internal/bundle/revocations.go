@@ -1,5 +1,7 @@
 package bundle
 
+import "github.com/storesum/storesum/internal/chain"
+
 const (
 	// revocationsFile, in an installed aggregator's bundle, is where a node with an unsigned catalog kept its
 	// revocations. It is only read: after a loss, it can have some that no signed header has.
@@ -16,4 +18,6 @@ type Revocations struct {
 	TokenDigests []string `json:"token_digests"`
 	// SharedDigests has the bundle's analyst token once the shared one is revoked. A catalog can still name that token.
 	SharedDigests []string `json:"shared_digests"`
+	// Users has the user revocations of forks. No file has it.
+	Users []chain.UserRevocationDigest `json:"-"`
 }

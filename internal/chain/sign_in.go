@@ -51,16 +51,6 @@ func (r UserRevocation) ComputeDigest(chainID string) UserRevocationDigest {
 	return UserRevocationDigest{HashToken(chainID + "\n" + strings.ToLower(r.User)), r.Time.UnixNano()}
 }
 
-// MatchesUserDigest reports whether one of digests ends a sign-in at issueTime of the user with one of names.
-func MatchesUserDigest(digests []UserRevocationDigest, chainID string, issueTime time.Time, names ...string) bool {
-	return slices.ContainsFunc(digests, func(revoked UserRevocationDigest) bool {
-		revocationTime := time.Unix(0, revoked.UnixNanoseconds)
-		return !issueTime.After(revocationTime) && slices.ContainsFunc(names, func(name string) bool {
-			return UserRevocation{name, revocationTime}.ComputeDigest(chainID) == revoked
-		})
-	})
-}
-
 // ListUserDigests returns the digest of each of RevokedUsers.
 func (c *Catalog) ListUserDigests() (digests []UserRevocationDigest) {
 	for _, revocation := range c.RevokedUsers {

@@ -25,6 +25,8 @@ type Principal struct {
 	User *signin.Identity
 	// denial refuses each request.
 	denial error
+	// revokedNames has the digest of each name that was revoked after the token of User was issued.
+	revokedNames []string
 }
 
 // IsOperator reports whether the token is the operator's.
@@ -71,8 +73,8 @@ func (a *Authenticator) Authenticate(ctx context.Context, token string) (*Princi
 		err = principal.denial
 	case principal.HasExpired(time.Now()):
 		err = refusal.New(refusal.Unauthorized, "the token expired at %s", principal.Expires.UTC().Format(time.RFC3339))
-	case principal.User != nil && principal.User.SessionID != "":
-		err = a.SignIn.CheckSession(principal.User.SessionID)
+	case principal.User != nil:
+		err = a.checkUser(principal)
 	}
 	return principal, err
 }

@@ -1,11 +1,12 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
+	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/signin"
 	"github.com/storesum/storesum/internal/chain"
@@ -34,7 +35,14 @@ func (a *Authenticator) findUser(ctx context.Context, index *tokenIndex, token, 
 	if err != nil {
 		return nil, err
 	}
-	principal = newUserPrincipal(index.catalog, identity)
+	principal = newUserPrincipal(index, identity)
+	// Only members of the chain's groups get entries, which bounds the table.
+	if identity.Name != identity.Subject && len(identity.Groups) > 0 {
+		err := a.SignIn.RecordAliases(identity.Subject, digestNames(index.catalog, identity.Name, principal.Name))
+		if err != nil && principal.denial == nil {
+			return principal, err
+		}
+	}
 	groupsKey := fmt.Sprintf("%q", identity.Groups)
 
 	cache.mutex.Lock()
@@ -50,25 +58,49 @@ func (a *Authenticator) findUser(ctx context.Context, index *tokenIndex, token, 
 }
 
 // newUserPrincipal leaves GetScope nil for a user without a group, since an empty grant is the whole chain.
-func newUserPrincipal(catalog *chain.Catalog, identity *signin.Identity) *Principal {
+func newUserPrincipal(index *tokenIndex, identity *signin.Identity) *Principal {
+	catalog := index.catalog
 	grant, hasGroup := catalog.SignIn.FindGrant(identity.Groups)
 	principal := &Principal{
 		AnalystToken: chain.AnalystToken{Name: "user:" + identity.Name, Grant: grant, Expires: identity.Expiry},
 		User:         identity,
-	}
-	appliesToUser := func(revocation chain.UserRevocation) bool {
-		return !identity.IssueTime.After(revocation.Time) &&
-			(revocation.User == identity.Subject || strings.EqualFold(revocation.User, identity.Name) ||
-				strings.EqualFold(revocation.User, principal.Name))
 	}
 	if hasGroup {
 		principal.GetScope = sync.OnceValue(func() *Scope { return newScope(catalog, grant) })
 	} else {
 		principal.denial = refusal.New(refusal.Forbidden, "user %q is in none of the groups of sign_in.groups", identity.Name)
 	}
-	if slices.ContainsFunc(catalog.RevokedUsers, appliesToUser) || chain.MatchesUserDigest(catalog.RevokedUserDigests,
-		catalog.ChainID, identity.IssueTime, identity.Subject, identity.Name, principal.Name) {
-		principal.denial = refusal.New(refusal.Unauthorized, "the operator has revoked the sign-in of user %q", identity.Name)
+	for _, revoked := range slices.Concat(catalog.ListUserDigests(), catalog.RevokedUserDigests, index.revocations.Users) {
+		if !identity.IssueTime.After(time.Unix(0, revoked.UnixNanoseconds)) {
+			principal.revokedNames = append(principal.revokedNames, revoked.Digest)
+		}
+	}
+	isRevoked := func(digest string) bool { return slices.Contains(principal.revokedNames, digest) }
+	if slices.ContainsFunc(digestNames(catalog, identity.Subject, identity.Name, principal.Name), isRevoked) {
+		principal.denial = newRevokedUserError(identity)
 	}
 	return principal
+}
+
+func digestNames(catalog *chain.Catalog, names ...string) (digests []string) {
+	for _, name := range names {
+		digests = append(digests, chain.UserRevocation{User: name}.ComputeDigest(catalog.ChainID).Digest)
+	}
+	return digests
+}
+
+func newRevokedUserError(identity *signin.Identity) error {
+	return refusal.New(refusal.Unauthorized, "the operator has revoked the sign-in of user %q", identity.Name)
+}
+
+// checkUser applies what can change under one chain revision: sign-outs, and the other names of the subject.
+func (a *Authenticator) checkUser(principal *Principal) error {
+	isRevoked, err := a.SignIn.HasAlias(principal.User.Subject, principal.revokedNames)
+	switch {
+	case isRevoked:
+		return newRevokedUserError(principal.User)
+	case principal.User.SessionID != "":
+		return cmp.Or(a.SignIn.CheckSession(principal.User.SessionID), err)
+	}
+	return err
 }

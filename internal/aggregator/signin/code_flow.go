@@ -46,12 +46,8 @@ func (s *Service) buildClient(p *provider, settings *chain.SignIn, redirectURI s
 	if !slices.Contains(scopes, oidc.ScopeOpenID) {
 		scopes = append([]string{oidc.ScopeOpenID}, scopes...)
 	}
-	endpoint := p.Endpoint()
-	if s.clientSecret == "" {
-		endpoint.AuthStyle = oauth2.AuthStyleInParams
-	}
 	return &oauth2.Config{
-		ClientID: settings.ClientID, ClientSecret: s.clientSecret, Endpoint: endpoint, RedirectURL: redirectURI,
+		ClientID: settings.ClientID, ClientSecret: s.clientSecret, Endpoint: p.Endpoint(), RedirectURL: redirectURI,
 		Scopes: scopes,
 	}
 }
@@ -77,20 +73,16 @@ func (s *Service) FinishSignIn(ctx context.Context, settings *chain.SignIn, call
 	if err != nil {
 		return nil, err
 	}
-	tokens, err := s.buildClient(p, settings, callback.RedirectURI).Exchange(
-		oidc.ClientContext(ctx, s.codeClient), callback.Code, oauth2.VerifierOption(callback.Verifier))
-	failure, hasReply := errors.AsType[*oauth2.RetrieveError](err)
-	if hasReply && failure.Response.StatusCode < http.StatusInternalServerError {
-		return nil, refusal.New(refusal.Unauthorized, "the identity provider refused the code: %.300v", err)
-	} else if err != nil {
-		return nil, newProviderError(err)
-	}
-	idToken, _ := tokens.Extra("id_token").(string)
-	identity, nonce, err := s.verifyProviderToken(ctx, settings, settings.ClientID, idToken)
+	tokens, err := s.redeemCode(ctx, p, settings, callback)
 	if err != nil {
 		return nil, err
 	}
-	if nonce != deriveNonce(callback.Verifier) {
+	idToken, _ := tokens.Extra("id_token").(string)
+	identity, verified, err := s.verifyProviderToken(ctx, settings, settings.ClientID, idToken)
+	if err != nil {
+		return nil, err
+	}
+	if verified.Nonce != deriveNonce(callback.Verifier) {
 		return nil, refusal.New(refusal.Unauthorized, "the ID token has the nonce of another sign-in")
 	}
 	lifetime := settings.GetSessionLifetime()
@@ -98,6 +90,46 @@ func (s *Service) FinishSignIn(ctx context.Context, settings *chain.SignIn, call
 	identity.Expiry = identity.IssueTime.Add(lifetime)
 	token, err := s.EncodeSession(settings, identity)
 	return &Session{token, int(lifetime.Seconds()), p.buildSignOutURL(idToken, callback.RedirectURI)}, err
+}
+
+// redeemCode tries another way to authenticate only after a refusal of the client, which has not used up the code.
+// Discovery does not say for which of its methods the provider has registered this client.
+func (s *Service) redeemCode(
+	ctx context.Context, p *provider, settings *chain.SignIn, callback Callback,
+) (tokens *oauth2.Token, err error) {
+	client, ctx := s.buildClient(p, settings, callback.RedirectURI), oidc.ClientContext(ctx, s.codeClient)
+	for _, client.Endpoint.AuthStyle = range s.listAuthStyles(p) {
+		tokens, err = client.Exchange(ctx, callback.Code, oauth2.VerifierOption(callback.Verifier))
+		failure, hasReply := errors.AsType[*oauth2.RetrieveError](err)
+		switch {
+		case err == nil:
+			return tokens, nil
+		case !hasReply || failure.Response.StatusCode >= http.StatusInternalServerError ||
+			failure.Response.StatusCode == http.StatusTooManyRequests:
+			return nil, newProviderError(err)
+		}
+		if failure.ErrorCode == "invalid_grant" {
+			break
+		}
+	}
+	return nil, refusal.New(refusal.Unauthorized, "the identity provider refused the code: %.300v", err)
+}
+
+// listAuthStyles returns at least one style. A provider that lists no method may support either.
+func (s *Service) listAuthStyles(p *provider) []oauth2.AuthStyle {
+	var metadata struct {
+		Methods []string `json:"token_endpoint_auth_methods_supported"`
+	}
+	_ = p.Claims(&metadata) // A malformed list counts as absent.
+	hasBasic, hasPost := slices.Contains(metadata.Methods, "client_secret_basic"),
+		slices.Contains(metadata.Methods, "client_secret_post")
+	switch {
+	case s.clientSecret == "" || hasPost && !hasBasic:
+		return []oauth2.AuthStyle{oauth2.AuthStyleInParams}
+	case hasBasic && !hasPost:
+		return []oauth2.AuthStyle{oauth2.AuthStyleInHeader}
+	}
+	return []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
 }
 
 func (p *provider) buildSignOutURL(idToken, redirectURI string) string {

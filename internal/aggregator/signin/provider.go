@@ -72,6 +72,9 @@ func (t limitedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if !t.limiter.Allow() {
 		return nil, errors.New("the aggregator's rate limit for the provider is reached")
 	}
+	// Calls are rare, and a timeout leaves a silent HTTP/2 connection in the pool, so each call has its own connection.
+	request = request.Clone(request.Context())
+	request.Close = true
 	return http.DefaultTransport.RoundTrip(request)
 }
 
@@ -117,16 +120,20 @@ func (s *Service) VerifyToken(ctx context.Context, settings *chain.SignIn, token
 	if settings.APIAudience == "" {
 		return nil, refusal.New(refusal.Unauthorized, "the API takes no token of the provider without sign_in.api_audience")
 	}
-	identity, _, err := s.verifyProviderToken(ctx, settings, settings.APIAudience, token)
+	identity, verified, err := s.verifyProviderToken(ctx, settings, settings.APIAudience, token)
+	// Each ID token of a sign-in has both claims, whatever other audiences the provider adds.
+	if err == nil && verified.Nonce != "" && slices.Contains(verified.Audience, settings.ClientID) {
+		return nil, refusal.New(refusal.Unauthorized, "the token is an ID token of sign_in.client_id; send an access token")
+	}
 	return identity, err
 }
 
 func (s *Service) verifyProviderToken(
 	ctx context.Context, settings *chain.SignIn, audience, token string,
-) (identity *Identity, nonce string, err error) {
+) (*Identity, *oidc.IDToken, error) {
 	p, err := s.getProvider(settings.Issuer)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
 	verified, err := p.Verifier(&oidc.Config{ClientID: audience}).Verify(ctx, token)
 	var claims map[string]any
@@ -136,16 +143,16 @@ func (s *Service) verifyProviderToken(
 	case err == nil:
 		err = verified.Claims(&claims)
 	case strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys"): // The library wraps no cause.
-		return nil, "", newProviderError(err)
+		return nil, nil, newProviderError(err)
 	}
 	if err != nil {
-		return nil, "", refusal.New(refusal.Unauthorized, "the provider's token is invalid: %.300v", err)
+		return nil, nil, refusal.New(refusal.Unauthorized, "the provider's token is invalid: %.300v", err)
 	}
 	name, _ := claims[cmp.Or(settings.NameClaim, "email")].(string)
 	return &Identity{
 		Subject: verified.Subject, Name: cmp.Or(name, verified.Subject), Groups: listGroups(settings, claims),
 		IssueTime: verified.IssuedAt, Expiry: verified.Expiry,
-	}, verified.Nonce, nil
+	}, verified, nil
 }
 
 // listGroups returns the groups of settings that the claim has, as a list or as one string.

@@ -31,10 +31,7 @@ func TestUserRevocationOutlastsTheCentralSections(t *testing.T) {
 	expectEqual(t, "the digests beside the names", len(requireValue(revoked.BuildCatalog()).RevokedUserDigests), 0)
 	recovered, _ := recoverSnapshots(first, revoked.ForStore(0))
 	catalog := requireValue(recovered.BuildCatalog())
-	isRevoked := func(name string, issueTime time.Time) bool {
-		return chain.MatchesUserDigest(catalog.RevokedUserDigests, catalog.ChainID, issueTime, "subject", name)
-	}
-	expectEqual(t, "an earlier sign-in is revoked", isRevoked("ann", revocationTime), true)
-	expectEqual(t, "a later sign-in is revoked", isRevoked("ann", revocationTime.Add(time.Second)), false)
-	expectEqual(t, "another user is revoked", isRevoked("bob", revocationTime), false)
+	expected := chain.UserRevocation{User: "ann", Time: revocationTime}.ComputeDigest(catalog.ChainID)
+	expectEqual(t, "the number of digests", len(catalog.RevokedUserDigests), 1)
+	expectEqual(t, "the digest", catalog.RevokedUserDigests[0], expected)
 }

@@ -1,0 +1,39 @@
+package signin
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// An alias links a subject with the digest of a name that one of its tokens has had. The operator revokes a name, and
+// other tokens of the same subject may have another name, or none.
+func formatAliasKey(subject, nameDigest string) string {
+	return "alias/" + chain.HashToken(nameDigest + " " + subject)[:32]
+}
+
+// RecordAliases saves on a majority those aliases of subject that this aggregator lacks.
+func (s *Service) RecordAliases(subject string, nameDigests []string) error {
+	for _, digest := range nameDigests {
+		if key := formatAliasKey(subject, digest); s.table.GetEntries()[key] == nil {
+			if err := s.table.Put(key, &wire.UserEntry{}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// HasAlias reports whether subject has had one of nameDigests. It fails if this aggregator cannot know that.
+func (s *Service) HasAlias(subject string, nameDigests []string) (bool, error) {
+	if len(nameDigests) == 0 {
+		return false, nil
+	}
+	err := s.table.ConfirmRecent()
+	isAlias := func(digest string) bool { return s.table.GetEntries()[formatAliasKey(subject, digest)] != nil }
+	if slices.ContainsFunc(nameDigests, isAlias) {
+		return true, nil
+	}
+	return false, err
+}

@@ -1,0 +1,15 @@
+# Which tokens a revoked name ends
+
+The operator knows a person's name. Only the subject is in all of her tokens.
+
+| Option | Result |
+|---|---|
+| Accept only subjects in `revoke-user` | Breaks the documented command, and needs a search of every aggregator's audit log. |
+| Refuse access tokens without the name claim | Refuses every program's token, and the default tokens of some providers. |
+| Let the command resolve the name | Needs the same table, a new endpoint, and misses a pair that is first seen later. |
+| **Replicate each pair of subject and name, as a hash** | Chosen. It works with the digests that survive a loss of the catalog, and 0.5.0 passes the entries on unread. |
+
+Costs: two entries of 38 bytes for each user and name, which never expire and count toward the 16 MiB of store lists. A user's first token waits for two writes to a majority.
+A token that is older than any user revocation needs a majority within 3 s, as a session does. Nothing was timed.
+
+A name that no aggregator has seen cannot be resolved. The audit log then has only the subject, which the manual tells the operator to use.
