@@ -3,9 +3,12 @@ package aggregator
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -14,6 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
+	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/transport"
 )
 
@@ -52,6 +56,21 @@ type peerLink struct {
 	mismatchHandledAt atomic.Int64
 	// hasRegister is false unless the peer's last message had a protocol version above 1.
 	hasRegister atomic.Bool
+	// serials has those of the peer's certificates that a handshake has accepted. serialsMutex also covers the check.
+	serials      map[string]bool
+	serialsMutex sync.Mutex
+}
+
+// closeRevokedConnections must follow Bundle.SetRevokedSerials, so that a handshake either fails or is in l.serials.
+func (l *peerLink) closeRevokedConnections(revokedSerials []string) {
+	l.serialsMutex.Lock()
+	defer l.serialsMutex.Unlock()
+	for serial := range l.serials {
+		if slices.Contains(revokedSerials, serial) {
+			delete(l.serials, serial)
+			l.Redial()
+		}
+	}
 }
 
 // buildActiveCatalog reuses the links of the current catalog.
@@ -75,6 +94,7 @@ func (n *Node) buildActiveCatalog(content register.Content) (*activeCatalog, err
 		if current != nil && current.links[aggregator.ID] != nil {
 			active.links[aggregator.ID] = current.links[aggregator.ID]
 			active.links[aggregator.ID].address.Store(&aggregator.SyncAddress)
+			active.links[aggregator.ID].closeRevokedConnections(active.revocations.Serials)
 			continue
 		}
 		link, err := n.openPeerLink(aggregator)
@@ -87,7 +107,7 @@ func (n *Node) buildActiveCatalog(content register.Content) (*activeCatalog, err
 }
 
 func (n *Node) openPeerLink(peer chain.Aggregator) (link *peerLink, err error) {
-	link = &peerLink{id: peer.ID}
+	link = &peerLink{id: peer.ID, serials: map[string]bool{}}
 	link.address.Store(&peer.SyncAddress)
 	dial := n.config.Dial
 	if dial == nil {
@@ -96,7 +116,19 @@ func (n *Node) openPeerLink(peer chain.Aggregator) (link *peerLink, err error) {
 	dialCurrentAddress := func(ctx context.Context, _ string) (net.Conn, error) {
 		return dial(ctx, cmp.Or(n.config.PeerAddresses[peer.ID], *link.address.Load()))
 	}
-	link.Link, err = transport.NewLink(peer.SyncAddress, n.config.Bundle.BuildSyncClientTLS(peer.ID), dialCurrentAddress,
+	config := n.config.Bundle.BuildSyncClientTLS(peer.ID)
+	verifyConnection := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		link.serialsMutex.Lock()
+		defer link.serialsMutex.Unlock()
+		if err := verifyConnection(state); err != nil {
+			return err
+		}
+		identity, err := pki.ParseIdentity(state.PeerCertificates[0])
+		link.serials[identity.Serial] = true
+		return err
+	}
+	link.Link, err = transport.NewLink(peer.SyncAddress, config, dialCurrentAddress,
 		func() { n.handleCatalogRequest(peer.ID) })
 	return link, err
 }

@@ -63,6 +63,9 @@ func NewLink(address string, config *tls.Config, dial DialFunc, onCatalogRequest
 // Close ends the connections.
 func (l *Link) Close() { l.stop() }
 
+// Redial closes the open connections. The link then makes new handshakes.
+func (l *Link) Redial() { l.redialer.closeSockets() }
+
 // Send queues message, which the caller must not change afterward. It drops the message if the queue is full or the
 // peer unreachable; the peer then catches up by anti-entropy.
 func (l *Link) Send(priority wire.Priority, message *wire.PeerMessage) {

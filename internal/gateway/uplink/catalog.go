@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/storesum/storesum/internal/chain"
@@ -37,6 +38,9 @@ func (c *connection) installCatalog(helloResponse *wire.HelloResponse) error {
 		}
 	}
 	c.config.Catalog, c.config.Snapshot = next.Catalog, next.Snapshot
+	if c.identity.IsRevoked(next.Catalog.RevokedSerials) {
+		return fmt.Errorf("it revokes certificate %s, which this connection uses", c.identity.Serial)
+	}
 	// The aggregator takes no request until a hello shows that the gateway has accepted the codes of this generation.
 	if next.Snapshot != nil && !next.Snapshot.IsInGeneration(current.Snapshot.HeadHash()) {
 		c.sendHello()
