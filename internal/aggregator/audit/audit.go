@@ -43,7 +43,7 @@ const (
 	queryIDByteLength = 12
 )
 
-// Record is one finished request.
+// Record is one finished request, or the start of a streamed reply.
 type Record struct {
 	Time time.Time `json:"time"`
 	// Token is the token's name.
@@ -55,7 +55,7 @@ type Record struct {
 	// Endpoint is the method and path.
 	Endpoint string `json:"endpoint"`
 	Format   string `json:"format,omitempty"`
-	// Outcome is "ok" or an error code.
+	// Outcome is "ok", "started", "cancelled" or an error code.
 	Outcome  string `json:"outcome"`
 	RowCount int    `json:"row_count,omitempty"`
 	// Queries must not change after Append. RequestBytes is the size of the text that they were decoded from.

@@ -52,7 +52,9 @@ func (h *handler) admitRequests(serve func(*exchange) error) httpapi.HandlerFunc
 			return err
 		}
 		defer reservation.Release()
-		return serve(&exchange{writer: writer, request: request, budget: h.Budget, reservation: reservation})
+		return serve(&exchange{
+			writer: writer, request: request, budget: h.Budget, reservation: reservation, auditLog: h.Audit,
+		})
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/audit"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/httpapi"
 )
@@ -70,7 +71,17 @@ type exchange struct {
 	request         *http.Request
 	budget          *budget.Budget
 	reservation     *budget.Reservation
+	auditLog        *audit.Log
 	decodeQueueTime time.Duration
+}
+
+// logStart precedes a streamed reply. The client decides how long that takes, and a crash loses the final record.
+func (e *exchange) logStart() {
+	if c, hasToken := e.request.Context().Value(callerKey{}).(*caller); hasToken {
+		started := c.record
+		started.Outcome = "started"
+		e.auditLog.Append(&started)
+	}
 }
 
 // replyWriter sends the output of reply.encode. It holds a permit while the encoder runs, not while the client reads.
@@ -150,6 +161,7 @@ func (w *replyWriter) Write(data []byte) (int, error) {
 		if err := w.reservation.ReserveStreamBytes(streamStateBytes); err != nil {
 			return 0, err
 		}
+		w.logStart()
 	}
 	w.permit.Release()
 	w.permit = budget.Permit{}
