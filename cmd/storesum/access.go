@@ -2,12 +2,20 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/operator"
 	"github.com/storesum/storesum/internal/operator/inspect"
 )
 
@@ -38,6 +46,29 @@ func addGatewayFlags(command *cobra.Command, access *inspect.Access) {
 	command.Flags().StringVar(&access.GatewaysPath, "gateways-file", "", "file with one STORE=ADDRESS per line")
 	command.Flags().StringVar(&access.StoreBundle, "bundle", "",
 		"one store's bundle directory, to use instead of --chain-dir at that store")
+}
+
+// followRevision updates an output directory that lacks revision, which another copy of it has committed. The next
+// command then sends no token to a node that the revision has revoked.
+func followRevision(ctx context.Context, access *inspect.Access, revision uint64) {
+	const timeout = 5 * time.Second
+	if len(access.AggregatorAddresses) > 0 || !bundle.IsOutputDirectory(access.Directory) {
+		return
+	}
+	cached, err := catalogfile.ReadShared(filepath.Join(access.Directory, catalogfile.FileName))
+	if err != nil || cached.Revision >= revision {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	o, err := operator.Open(access.Directory, io.Discard)
+	if err == nil {
+		err = errors.Join(o.RefreshCache(ctx), o.Close())
+	}
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "storesum: warning: %s lacks chain revision %d, and so any revocation in it: %v\n",
+			access.Directory, revision, err)
+	}
 }
 
 func printIndentedJSON(command *cobra.Command, value any) error {

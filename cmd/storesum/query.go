@@ -17,6 +17,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator/export"
+	"github.com/storesum/storesum/internal/operator/inspect"
 	"github.com/storesum/storesum/internal/queryflags"
 )
 
@@ -25,6 +26,7 @@ type queryOptions struct {
 	query                  *client.Query
 	formatName, outputPath string
 	requiresComplete       bool
+	access                 *inspect.Access
 }
 
 func init() {
@@ -70,6 +72,7 @@ func addQueryCommand(
 		defer analyst.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
+		options.access = access
 		options.query.To = cmp.Or(options.query.To, options.query.From)
 		options.formatName = cmp.Or(options.formatName, strings.TrimPrefix(filepath.Ext(options.outputPath), "."))
 		return run(ctx, analyst, options)
@@ -90,6 +93,7 @@ func runQuery(ctx context.Context, analyst *client.Analyst, options *queryOption
 	if err != nil {
 		return fmt.Errorf("query: %w", err)
 	}
+	defer followRevision(ctx, options.access, result.ChainRevision)
 	if err := options.writeResult(format, result); err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ func init() {
 		}
 		report, table := nodes.GetStatus(command.Context()), command.OutOrStdout()
 		report.ChainRevision = catalog.Revision
+		defer followRevision(command.Context(), access, report.FindNewestRevision())
 		if *isJSON {
 			table = io.Discard
 			err = printIndentedJSON(command, report)

@@ -55,6 +55,7 @@ func init() {
 		if err != nil {
 			return err
 		}
+		defer followRevision(command.Context(), access, report.NewestRevision)
 		if *isJSON {
 			err = printIndentedJSON(command, report)
 		} else {

@@ -65,7 +65,22 @@ func Init(chainFilePath, outputDirectory string) (*chain.Catalog, error) {
 	if err := directory.loadSecrets(); err != nil {
 		return nil, err
 	}
-	return directory.Catalog, directory.WriteBundles(ListNodes(directory.Catalog))
+	if err := directory.WriteBundles(ListNodes(directory.Catalog)); err != nil {
+		return nil, err
+	}
+	return directory.Catalog, directory.checkAnalystToken()
+}
+
+// checkAnalystToken fails if the shared token is retired and the catalog does not list the directory's token. A new
+// file then replaces no token. The bundles are written first, since the remedy needs a valid operator token.
+func (d *Directory) checkAnalystToken() error {
+	isDirectoryToken := func(token chain.AnalystToken) bool { return token.Digest == chain.HashToken(d.AnalystToken) }
+	if !d.Catalog.SharedTokenRevoked || slices.ContainsFunc(d.Catalog.AnalystTokens, isDirectoryToken) {
+		return nil
+	}
+	return fmt.Errorf("the bundles are written, but %s is not rotated: %q is retired, so the file's token is invalid, "+
+		"and the earlier one STILL WORKS. Once the aggregators have the current %s, run storesum cluster revoke-token %s",
+		AnalystTokenFile, chain.SharedTokenName, OperatorTokenFile, chain.DirectoryTokenName)
 }
 
 func (d *Directory) createChain(catalog *chain.Catalog) (err error) {

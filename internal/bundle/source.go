@@ -17,7 +17,10 @@ type certificateSource struct {
 
 	mutex    sync.Mutex
 	current  *pki.Credential
-	fileInfo os.FileInfo // Of the last attempt to read path.
+	fileInfo os.FileInfo // Of the file that current is from.
+	// refusedInfo is of the last file that was refused. That one is read again, since a change of its owner or mode can
+	// make it readable, but is logged once.
+	refusedInfo os.FileInfo
 }
 
 func newCertificateSource(path string, roots *x509.CertPool) (*certificateSource, error) {
@@ -40,16 +43,18 @@ func (s *certificateSource) getCurrent() *pki.Credential {
 	if err != nil || isUnchanged(fileInfo, s.fileInfo) {
 		return s.current
 	}
-	s.fileInfo = fileInfo
 	next, err := pki.ReadCredential(s.path, s.roots)
 	if err == nil && next.Identity.GetNode() != s.current.Identity.GetNode() {
 		err = fmt.Errorf("it belongs to %s; expected %s", next.Identity.GetNode(), s.current.Identity.GetNode())
 	}
 	if err != nil {
-		slog.Warn("ignoring the changed certificate file", "path", s.path, "error", err)
+		if !isUnchanged(fileInfo, s.refusedInfo) {
+			slog.Warn("ignoring the changed certificate file", "path", s.path, "error", err)
+		}
+		s.refusedInfo = fileInfo
 		return s.current
 	}
-	s.current = next
+	s.current, s.fileInfo = next, fileInfo
 	return next
 }
 

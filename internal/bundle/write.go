@@ -29,6 +29,11 @@ func (d *Directory) ReissueBundles(nodes []pki.Node, now time.Time) error {
 	return d.writeBundles(nodes, now, true)
 }
 
+// DiscardAdminToken makes the next write of a store's bundle generate another admin token.
+func (d *Directory) DiscardAdminToken(storeID string) error {
+	return os.RemoveAll(filepath.Join(d.GetBundlePath(pki.Node{ID: storeID}), AdminTokenFile))
+}
+
 // ReadCertificateExpiry returns the end of the validity of the certificate in a node's bundle or, if that is earlier,
 // the time from which its issuer can sign no more.
 func (d *Directory) ReadCertificateExpiry(node pki.Node) (time.Time, error) {

@@ -16,14 +16,17 @@ import (
 // replayLookbackDays is how far back ReplaceGateway looks for a store's last released day.
 const replayLookbackDays = 366
 
-// ReplaceGateway revokes a store's certificates, reissues its bundle with the same tokens, and reports an enrolment
-// token and the business dates that the till's journal must be replayed for.
+// ReplaceGateway revokes a store's certificates, reissues its bundle with a new admin token, and reports an enrolment
+// token and the business dates that the till's journal must be replayed for. The tills keep their token.
 func (o *Operator) ReplaceGateway(ctx context.Context, storeID string) error {
 	nodes := []pki.Node{{ID: storeID}}
 	if err := o.Revoke(ctx, nodes); err != nil {
 		return err
 	}
 	if err := o.markUnsyncedLoss(ctx, storeID); err != nil {
+		return err
+	}
+	if err := o.directory.DiscardAdminToken(storeID); err != nil {
 		return err
 	}
 	if err := o.directory.ReissueBundles(nodes, time.Now()); err != nil {

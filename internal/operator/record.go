@@ -177,6 +177,12 @@ func (r *record) lacksObjectsOf(cache catalogfile.Content) bool {
 	return r.Snapshot == nil || err != nil || joined.Digest() != r.Snapshot.Digest()
 }
 
+// RefreshCache brings the output directory up to the cluster's committed revision.
+func (o *Operator) RefreshCache(ctx context.Context) error {
+	_, err := o.syncCache(ctx, 0)
+	return err
+}
+
 // refreshCache precedes a command that also works while no aggregator responds.
 func (o *Operator) refreshCache(ctx context.Context) {
 	if current, err := o.syncCache(ctx, 0); err != nil || !current.state.IsCommitted {

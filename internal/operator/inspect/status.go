@@ -102,6 +102,17 @@ func (n *Nodes) GetStatus(ctx context.Context) StatusReport {
 	return report
 }
 
+// FindNewestRevision returns the highest chain revision of the aggregators that have responded.
+func (r StatusReport) FindNewestRevision() (revision uint64) {
+	for _, node := range r.Aggregators {
+		var status aggregatorStatus
+		if json.Unmarshal(node.Status, &status) == nil {
+			revision = max(revision, status.ChainRevision)
+		}
+	}
+	return revision
+}
+
 // addStores asks the aggregators that have responded, in turn.
 func (n *Nodes) addStores(ctx context.Context, report *StatusReport) {
 	for index, endpoint := range slices.Concat(n.Aggregators, n.OperatorAggregators) {

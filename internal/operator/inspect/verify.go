@@ -39,7 +39,8 @@ type storeCopy struct {
 
 // verifyRound holds one reading of every node.
 type verifyRound struct {
-	aggregatorIDs []string
+	aggregatorIDs  []string
+	newestRevision uint64
 	// nodeProblems make every store unchecked, because a copy of it may be missing.
 	nodeProblems []Problem
 	// The remaining fields are by store id.
@@ -75,7 +76,9 @@ func (n *Nodes) Verify(ctx context.Context, options VerifyOptions) (VerifyReport
 		}
 		maps.Copy(results, finalResults)
 		if len(finalResults) == len(results) && len(round.nodeProblems) == 0 || time.Now().After(deadline) {
-			return n.buildReport(round, results, finalResults), nil
+			report := n.buildReport(round, results, finalResults)
+			report.NewestRevision = round.newestRevision
+			return report, nil
 		}
 		pendingStores = slices.DeleteFunc(pendingStores, func(store Store) bool {
 			_, isFinal := finalResults[store.ID]
@@ -138,6 +141,7 @@ func (r *verifyRound) readStatuses(ctx context.Context, n *Nodes, chainRevision 
 			continue
 		}
 		r.aggregatorIDs = append(r.aggregatorIDs, status.Node)
+		r.newestRevision = max(r.newestRevision, status.ChainRevision)
 		if !status.IsReady {
 			r.nodeProblems = append(r.nodeProblems, Problem{status.Node, ProblemUnchecked, "has not caught up with its peers"})
 		}

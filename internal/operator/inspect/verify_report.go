@@ -19,6 +19,8 @@ type VerifyReport struct {
 	// WithoutAllReplicas lists the stores that have no problem of their own, but are unverified because of a node's.
 	WithoutAllReplicas []string  `json:"stores_without_all_replicas"`
 	Problems           []Problem `json:"problems"`
+	// NewestRevision is the highest chain revision of the aggregators.
+	NewestRevision uint64 `json:"-"`
 }
 
 // The values of Problem.Kind.
