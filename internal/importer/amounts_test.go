@@ -51,7 +51,6 @@ func TestTypesKeepTheirMinusSign(t *testing.T) {
 	checkFiles(t, "{300 1 0 0 1}", `type "-1" is unknown`, mapping+`types: {"1": sale}`, content)
 	checkFiles(t, "{300 1 100 1 1}", "", mapping+`types: {"1": sale, "-1": return}`, content)
 	checkFiles(t, "refused", "spellings", mapping+"types: {a: sale, A: return}", content)
-	checkFiles(t, "refused", "spellings", mapping+"stores: {a: S0001, A: S0002}", content)
 }
 
 func TestGiftCardInTheSubtotalIsNoSale(t *testing.T) {

@@ -17,18 +17,20 @@ func TestInputInAnotherCurrencyThanTheChainsIsRejected(t *testing.T) {
 	}
 }
 
-func TestNamedCurrencyIsNeverExactInAChainWithoutOne(t *testing.T) {
+func TestNamedCurrencyIsRefusedInAChainWithoutOne(t *testing.T) {
 	const remedy = "add a line such as currency: USD to the chain file"
 	catalog := *testCatalog
 	catalog.Currency = ""
 	for mappingLine, amount := range map[string]string{"currency: CAD": "3.00", "": "$3.00"} {
 		s, mapping := newTestStore(t, &catalog), readSample("cases/till.yaml")+mappingLine
 		content := expandRows("H|A:milk,1," + amount + ",sale|")
-		for _, withEvidence := range []*testStore{s.withTrust(), s.withTotals("2027-01-04,300,0,1")} {
-			_, err := withEvidence.importFiles(mapping, content)
+		line := `{"id":"1","type":"sale","time":"2027-01-04T10:00:00Z","currency":"usd",` +
+			`"lines":[{"category":"milk","units":1,"amount_cents":300}]}`
+		for _, store := range []*testStore{s, s.withTrust(), s.withTotals("2027-01-04,300,0,1")} {
+			_, err := store.importFiles(mapping, content)
 			checkOutcome(t, mappingLine, describeGateway(t, s.gateway), fmt.Sprint(err), noTotals, remedy)
+			_, err = store.importFiles("shopper_id: none", line)
+			checkOutcome(t, "JSON Lines", describeGateway(t, s.gateway), fmt.Sprint(err), noTotals, remedy)
 		}
-		s.checkImport("300", remedy, mapping, content)
-		s.checkExactness("2027-01-04", false)
 	}
 }

@@ -26,6 +26,9 @@ const (
 	// maxReportCount bounds the reports of single rejections, since the gateway keeps a limited number. Past it, the
 	// rejections of a file share one id.
 	maxReportCount = 2000
+	// voidSuffix ends the id of the reports of a void without an original. Its last date is the void's own, and only
+	// that day's count shows that it is recorded.
+	voidSuffix = ":void"
 )
 
 // hashDays returns, for each business day, a hash of the ids and times of all its entries.
@@ -77,7 +80,16 @@ func (p *importPlan) buildRejectionReports(today cell.Day) reportSet {
 	for _, r := range p.allRejections {
 		merged := r
 		merged.ReportID = receipt.FormatReportID(xxh3.HashString(r.File + p.allRejections[0].ReportID))
-		for _, day := range listDays(&r) {
+		days := listDays(&r)
+		for _, day := range p.listVoidableDays(&r, days) {
+			report := client.RejectedReceipt{ID: merged.ReportID + voidSuffix, Date: day.String(), IsVoid: true}
+			byFile[report] = r.FormatReportMessage()
+			if len(single) <= maxReportCount {
+				report.ID = r.ReportID + voidSuffix
+				single[report] = r.FormatReportMessage()
+			}
+		}
+		for _, day := range days {
 			originalIDs := p.listOriginalIDs(&r, func(originalDay cell.Day) bool { return originalDay == day })
 			byFile.add(&merged, day, originalIDs, r.FormatReportMessage())
 			if len(single) <= maxReportCount {
@@ -126,21 +138,29 @@ func (s *sender) resolveReports(ctx context.Context, plan *importPlan) error {
 		return err
 	}
 	// isListed has the ids of the reports. A remote caller gets none, so for it isListed has their dates.
-	isListed, sequences := map[string]bool{}, []int64{}
+	isListed, sequences, voidDates := map[string]bool{}, []int64{}, map[string]string{}
+	for _, r := range rejected {
+		if strings.HasSuffix(r.ID, voidSuffix) {
+			voidDates[r.ID] = max(voidDates[r.ID], r.Day)
+		}
+	}
 	for _, r := range rejected {
 		isListed[cmp.Or(r.ID, r.Day)] = true
-		day, _ := cell.ParseDay(r.Day)
+		date := cmp.Or(voidDates[r.ID], r.Day)
+		day, _ := cell.ParseDay(date)
 		_, hasCount := plan.totals[day][dayreport.TransactionCount] // It counts the voids that the amounts can omit.
-		_, isVerified := slices.BinarySearch(s.report.VerifiedDays, r.Day)
+		_, isVerified := slices.BinarySearch(s.report.VerifiedDays, date)
 		isCovered := hasCount || strings.HasPrefix(r.ID, receipt.ReportIDPrefix) && !r.IsMalformedVoid
-		if isVerified && isCovered && !s.rejectedDates[r.Day] {
+		if isVerified && isCovered && !s.rejectedDates[date] {
 			sequences = append(sequences, r.Sequence)
 		}
 	}
 	var ids []string
 	addHash := func(day cell.Day, hash uint64) {
-		if id := receipt.FormatReportID(hash); !s.reportedIDs[id] && (isListed[id] || s.isRemote && isListed[day.String()]) {
-			ids = append(ids, id)
+		for _, id := range []string{receipt.FormatReportID(hash), receipt.FormatReportID(hash) + voidSuffix} {
+			if !s.reportedIDs[id] && (isListed[id] || s.isRemote && isListed[day.String()]) {
+				ids = append(ids, id)
+			}
 		}
 	}
 	// The gateway has its own entry for a transaction that it has rejected.

@@ -79,7 +79,9 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 }
 
 func combineSources(shared *mapping.Settings, sources []*receipt.Source, totalsFile *receipt.Source) (*Import, error) {
-	if err := cmp.Or(checkOneCurrency(append(sources, totalsFile)), checkOwnStoreValues(shared, sources)); err != nil {
+	err := cmp.Or(checkOneCurrency(append(sources, totalsFile)), checkOwnStoreValues(shared, sources),
+		checkStoreSpellings(shared, sources), checkStoreSpellings(shared, []*receipt.Source{totalsFile}))
+	if err != nil {
 		return nil, err
 	}
 	i := &Import{Settings: shared, sources: sources, statedTotals: totalsFile.Totals}

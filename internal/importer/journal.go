@@ -206,6 +206,7 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 	for _, r := range i.rejections {
 		added := JournalReceipt{ID: r.ID, Time: cmp.Or(r.Time, now), RejectionCode: r.Code, IsUndated: r.Time.IsZero()}
 		days := listDays(&r)
+		days = append(days, i.listVoidableDays(&r, days)...)
 		if r.Time.IsZero() && len(i.entries) == 0 { // A nightly export has the day before.
 			days = append(days, i.GetBusinessDay(now)-1)
 		}

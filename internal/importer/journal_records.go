@@ -75,8 +75,7 @@ func listLineStarts(lines [][]byte) []int {
 
 func (p *parsedWindow) setEnd(end int) {
 	p.end = max(end, p.newIndex)
-	// DOS programs end a file with 0x1A, and overwrite it when they append.
-	p.hasPartialRecord = len(bytes.Trim(p.text[p.end:], " \t\r\n\x1a")) > 0
+	p.hasPartialRecord = len(bytes.Trim(p.text[p.end:], " \t\r\n"+receipt.DOSEndOfFile)) > 0
 }
 
 func parseJSONWindow(w *journalWindow, parse windowParser) (p *parsedWindow, err error) {
@@ -106,7 +105,7 @@ func parseJSONWindow(w *journalWindow, parse windowParser) (p *parsedWindow, err
 func parseCSVWindow(w *journalWindow, state JournalState, parse windowParser) (p *parsedWindow, err error) {
 	p = &parsedWindow{journalWindow: w, mayGrow: state == JournalGrowing}
 	if !p.mayGrow {
-		p.setEnd(len(bytes.TrimRight(w.text, "\x1a")))
+		p.setEnd(len(bytes.TrimRight(w.text, receipt.DOSEndOfFile)))
 	} else {
 		p.setEnd(bytes.LastIndexAny(w.text, "\r\n") + 1)
 	}

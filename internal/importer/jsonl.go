@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
@@ -46,6 +47,12 @@ func readJSONLines(s *receipt.Source) error {
 		e := &receipt.Entry{Source: s, FileLines: fileLines[index : index+1]}
 		return e, e.AddPart(texts[index])
 	})
+	// The gateway compares a line with the chain's currency. A watched line is a till's own, which needs no evidence.
+	for _, e := range s.Entries {
+		if e.Currency != "" && s.Catalog.Currency == "" && !s.IsJournal {
+			s.Currencies[strings.ToUpper(e.Currency)] = true
+		}
+	}
 	return nil
 }
 

@@ -69,7 +69,9 @@ func TestTwoForOneBesideOtherEqualRows(t *testing.T) {
 	mapping, content := readSample("cases/till.yaml")+"  subtotal: Extra", flagHeader+expandRows(
 		strings.Repeat("A:milk,1,3.00,sale,3.00|", 2)+strings.Repeat("B:milk,1,3.00,sale,6.00|", 2))
 	checkFiles(t, "{600 2 0 0 1}", "set writes_equal_rows: true", mapping, content)
-	checkFiles(t, "{900 4 0 0 2}", "", mapping+"\nwrites_equal_rows: true", content)
+	mapping += "\nwrites_equal_rows: true"
+	checkFiles(t, "{600 2 0 0 1}", "no other receipt has such a discount", mapping, content)
+	checkFiles(t, "{1100 5 0 0 3}", "", mapping, content+expandRows("C:milk,1,3.00,sale,2.00|"))
 }
 
 func TestDecimalQuantityShowsAThousandsComma(t *testing.T) {

@@ -168,9 +168,9 @@ func (r *Report) WriteText(output io.Writer) {
 	writeDates(output, "Closed days", r.ClosedDays, "")
 	writeDates(output, "Verified days", r.VerifiedDays, "")
 	writeDates(output, "Unverified days", r.UnverifiedDays, ". Their answers are not exact. "+
-		"To verify a day that has ended:\n  run storesum import --totals FILE with the tills' daily reports "+
-		"(date,sales_cents,refund_cents,footfall),\n"+
-		"  or repeat this import with --trust-files if its files have whole days.")
+		"To verify a day that has ended, repeat this import:\n  with --totals FILE, which has the tills' reports of "+
+		"these days (date,sales_cents,refund_cents,footfall),\n"+
+		"  or with --trust-files if its files have whole days.")
 	writeList(output, r.Mismatches, Mismatch.String)
 	writeList(output, r.Warnings, func(warning string) string { return "Warning: " + warning })
 	writeList(output, r.Rejected, func(rejection receipt.Rejection) string {

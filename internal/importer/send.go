@@ -77,7 +77,7 @@ type sender struct {
 func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options SendOptions) (*Report, error) {
 	s := &sender{Import: i, SendOptions: options, gateway: gateway}
 	s.rejectedDates, s.reportedIDs = map[string]bool{}, map[string]bool{}
-	if err := i.checkChainCurrency(); err != nil && s.hasEvidence() {
+	if err := i.checkChainCurrency(); err != nil {
 		return nil, err
 	}
 	if err := s.checkGateway(ctx); err != nil {

@@ -38,6 +38,33 @@ func checkOwnStoreValues(s *mapping.Settings, sources []*receipt.Source) error {
 		"mapping, with the chain's id of that store", mappedValue, s.Store.ID)
 }
 
+// checkStoreSpellings fails if a value that the mapping does not list is taken for this store, and another spelling of
+// it is in the files or is mapped to another store. A bundle has no other store's id, so the two can be two stores.
+func checkStoreSpellings(s *mapping.Settings, sources []*receipt.Source) error {
+	spellings := map[string]bool{}
+	for value, id := range s.Mapping.Stores {
+		if id != s.Store.ID {
+			spellings[value] = false
+		}
+	}
+	for _, file := range sources {
+		maps.Copy(spellings, file.StoreMatches)
+	}
+	values := slices.Sorted(maps.Keys(spellings))
+	for _, value := range values {
+		if !spellings[value] || s.Mapping.Stores[value] != "" {
+			continue
+		}
+		for _, other := range values {
+			if other != value && mapping.NormalizeCode(other) == mapping.NormalizeCode(value) {
+				return fmt.Errorf("the store values %.40q and %.40q can be one store or two; add both to stores in the "+
+					"mapping, each with the chain's id of its store", value, other)
+			}
+		}
+	}
+	return nil
+}
+
 // checkOneCurrency refuses an import whose receipts are in several currencies, since they cannot be summed.
 func checkOneCurrency(sources []*receipt.Source) error {
 	paths := map[string]string{}
@@ -70,7 +97,7 @@ func (i *Import) checkChainCurrency() error {
 	if mark == "" || i.Catalog.Currency != "" {
 		return nil
 	}
-	return fmt.Errorf("the amounts are in %.20s and the chain file names no currency, so their days cannot be verified; "+
+	return fmt.Errorf("the amounts are in %.20s and the chain file names no currency, so other stores' can differ; "+
 		"add a line such as currency: USD to the chain file, and run storesum cluster apply", mark)
 }
 

@@ -186,7 +186,7 @@ func TestRejectedReceiptMakesItsDayPartialUntilItIsCorrected(t *testing.T) {
 func TestImportedDayIsExactOnlyWithItsTotals(t *testing.T) {
 	runImportSteps(t, []importStep{
 		{"ten_shoppers.csv", "1100,0,10", noLoss, "sales_cents is 1000, expected 1100 (-100)", "1 partial false 0"},
-		{"ten_shoppers.csv", "", noLoss, "storesum import --totals FILE", "0 complete false 1000"},
+		{"ten_shoppers.csv", "", noLoss, "with --totals FILE", "0 complete false 1000"},
 		{"", "1000,0,10", noLoss, "Verified days: 1", "0 complete true 1000"},
 	})
 }

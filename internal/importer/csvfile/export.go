@@ -156,7 +156,7 @@ func (r *csvReader) finishExport() {
 	e.rejectOverlaps()
 	e.joinPages()
 	e.rejectReusedNumbers(r.Mapping.ReceiptScope == mapping.ScopeLaneDay, r.HasExactNumber)
-	e.resolveRepeatedRows(r.Mapping)
+	e.resolveRepeatedRows(r.Mapping, r.IsJournal)
 	isEmptyTypeAmbiguous := r.isEmptyTypeAmbiguous()
 	receipts := make([]*receipt.Receipt, len(e.receipts))
 	for index, c := range e.receipts {

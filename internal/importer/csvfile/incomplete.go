@@ -45,7 +45,7 @@ func (r *csvReader) buildUnassignedRow(identity *rowIdentity, err, widthError er
 		err: cmp.Or(widthError, err), previous: r.export.current,
 	}
 	if widthError != nil {
-		unassigned.shiftedNumber = strings.Clone(identity.number)
+		unassigned.shiftedNumber, unassigned.link = strings.Clone(identity.number), r.estimateShiftedLink()
 		return unassigned
 	}
 	unassigned.lane, unassigned.number = strings.Clone(identity.lane), strings.Clone(identity.number)
@@ -181,6 +181,8 @@ func (r *csvReader) rejectUnassignedRows() {
 		}
 		if id := unassigned.link.OriginalID; id != "" {
 			row.OriginalIDs, row.CanBeVoid = []string{id}, unassigned.link.Kind == mapping.KindVoid
+		} else {
+			row.LacksOriginal = unassigned.link.Kind == mapping.KindVoid
 		}
 		rejection := row.BuildRecord(receipt.CodeInvalid, unassigned.err.Error())
 		rejection.Date = unassigned.date

@@ -107,10 +107,24 @@ func (r *csvReader) estimateAmount() int64 {
 }
 
 // estimateLink returns a line without an amount, with the original of a row that is not recorded. A row of an unknown
-// type can be a void.
+// type can be a void of it. A void without one can be of any receipt, if the export links voids at all.
 func (r *csvReader) estimateLink() (link receipt.TillLine) {
 	link.OriginalID, _ = r.parseOriginalID()
-	if parsed, err := r.parseType(); err != nil || parsed.Kind == mapping.KindVoid {
+	parsed, err := r.parseType()
+	isVoid := parsed.Kind == mapping.KindVoid && r.names[mapping.ColumnOriginalReceipt] != ""
+	if isVoid || err != nil && link.OriginalID != "" {
+		link.Kind = mapping.KindVoid
+	}
+	return link
+}
+
+// estimateShiftedLink is estimateLink for a row whose fields may have shifted. It is a void if any field says so.
+func (r *csvReader) estimateShiftedLink() (link receipt.TillLine) {
+	isVoidType := func(field string) bool {
+		parsed, _ := mapping.NewRowType(r.Mapping.TranslateType(strings.TrimSpace(field)), "")
+		return parsed.Kind == mapping.KindVoid
+	}
+	if r.names[mapping.ColumnOriginalReceipt] != "" && slices.ContainsFunc(r.row, isVoidType) {
 		link.Kind = mapping.KindVoid
 	}
 	return link

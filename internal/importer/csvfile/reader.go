@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -193,6 +194,9 @@ func (r *csvReader) getDateOrder(text string) string {
 			return true
 		})
 		r.DateOrder = mapping.InferDateOrder(dateCounts, r.Store.Opened)
+		if r.Totals != nil { // Each date has one row, and a misread one only makes its day differ.
+			r.DateOrder = mapping.FindOnlyOrder(slices.Collect(maps.Keys(dateCounts)), r.Store.Opened)
+		}
 	}
 	return r.DateOrder
 }

@@ -21,6 +21,8 @@ var (
 		"remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
 	errDiscountedRepeat = errors.New("the items exceed the subtotal by a repeated row or more, as after a discount or " +
 		"overlapping exports; remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
+	errLoneDiscount = errors.New("the rows are repeated and the subtotal counts them once, and no other receipt has " +
+		"such a discount; remove the copies of overlapping exports, or add a discount row, or map columns.line")
 	errFreeRepeat = errors.New("the receipt has equal rows with an amount of 0, alone or together, as free items " +
 		"or by overlapping exports; remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
 )
@@ -58,7 +60,7 @@ func (e *csvExport) listRepeatedItemLines() (fileLines []int) {
 }
 
 // resolveRepeatedRows removes the rows that line numbers show to be copies, and rejects receipts with ambiguous ones.
-func (e *csvExport) resolveRepeatedRows(mapping *mapping.Mapping) {
+func (e *csvExport) resolveRepeatedRows(mapping *mapping.Mapping, isJournal bool) {
 	repeatedItemLines := e.listRepeatedItemLines()
 	for _, c := range e.receipts {
 		if c.Err == nil && c.hasLineNumbers() {
@@ -69,6 +71,8 @@ func (e *csvExport) resolveRepeatedRows(mapping *mapping.Mapping) {
 		e.rejectDiscountedRepeats(mapping.VoidStyle)
 		e.rejectEqualRows()
 		e.rejectFreeRepeats()
+	} else if !isJournal { // A journal's later receipts are not written yet.
+		e.rejectLoneDiscounts(mapping.VoidStyle)
 	}
 }
 
@@ -137,71 +141,6 @@ func (c *csvReceipt) hasEqualRows(lastIndexes map[uint64]int) (hasEqualRows, isS
 		}
 	}
 	return hasEqualRows, isSmallOverlap && (c.hasLineNumbers() || c.listJoins(hashes) != nil)
-}
-
-// summarizeRepeats returns three magnitudes: the lowest nonzero amount of an item row that equals an earlier row, or 0,
-// the sum of the item rows, and that of the distinct discount and coupon rows.
-func (c *csvReceipt) summarizeRepeats(voidStyle string) (minRepeatedCents, itemCents, discountCents int64) {
-	isSeen, hashes := map[uint64]bool{}, c.getComparedHashes()
-	for index, line := range c.Lines {
-		amountCents, isRepeat := mapping.GetMagnitude(line.AmountCents), isSeen[hashes[index]]
-		isSeen[hashes[index]] = true
-		switch {
-		case !line.IsCounted(), line.HasVoidFlag && voidStyle == mapping.VoidFlaggedRow:
-		case line.Kind != mapping.KindDiscount && line.Kind != mapping.KindCoupon:
-			itemCents += line.AmountCents
-			if isRepeat && amountCents != 0 {
-				minRepeatedCents = min(cmp.Or(minRepeatedCents, amountCents), amountCents)
-			}
-		case !isRepeat:
-			discountCents += amountCents
-		}
-	}
-	return minRepeatedCents, mapping.GetMagnitude(itemCents), discountCents
-}
-
-// rejectDiscountedRepeats rejects the receipts whose items reach the subtotal without a repeated row, unless discount
-// rows state the excess. Proration would hide such a copy from every daily total, and keep its units. A two-for-one
-// offer gives the same bytes, so only the mapping can say that the row counts.
-func (e *csvExport) rejectDiscountedRepeats(voidStyle string) {
-	for _, c := range e.receipts {
-		_, hasSubtotal := c.totals[mapping.ColumnSubtotal]
-		if !hasSubtotal || c.Err != nil || c.hasLineNumbers() || c.IsExchange() { // applyTotals checks an exchange.
-			continue
-		}
-		minRepeatedCents, itemCents, discountCents := c.summarizeRepeats(voidStyle)
-		excessCents := itemCents - c.totals.getMagnitude(mapping.ColumnSubtotal)
-		if minRepeatedCents != 0 && excessCents >= minRepeatedCents && excessCents != discountCents {
-			c.SetError(errDiscountedRepeat)
-		}
-	}
-}
-
-// rejectFreeRepeats rejects the unnumbered receipts whose repeated rows have units and no amount, alone or together. No
-// daily total shows such a copy. Two free items give the same bytes, so only the mapping can say that the rows count.
-func (e *csvExport) rejectFreeRepeats() {
-	isSeen := map[uint64]bool{}
-	for _, c := range e.receipts {
-		if c.Err != nil || c.hasLineNumbers() {
-			continue
-		}
-		clear(isSeen)
-		hashes, netCents, hasUnits, hasFreeRow := c.getComparedHashes(), int64(0), false, false
-		for index, line := range c.Lines {
-			if isSeen[hashes[index]] && line.IsCounted() {
-				cents := mapping.GetMagnitude(line.AmountCents)
-				if line.Kind == mapping.KindDiscount || line.Kind == mapping.KindCoupon {
-					cents = -cents
-				}
-				netCents, hasUnits = netCents+cents, hasUnits || line.Units != 0
-				hasFreeRow = hasFreeRow || cents == 0 && line.Units != 0
-			}
-			isSeen[hashes[index]] = true
-		}
-		if hasFreeRow || hasUnits && netCents == 0 {
-			c.SetError(errFreeRepeat)
-		}
-	}
 }
 
 // rejectEqualRows rejects the receipts whose equal rows can be a small overlap, unless a subtotal rules out a second

@@ -67,6 +67,7 @@ func openTable(input io.Reader, names *mapping.ColumnNames) (*table, error) {
 	}
 	var missingNames []string
 	var skippedRowError error
+	var titles []string
 	for t.headerLine = 1; t.headerLine <= maxTitleLineCount; t.headerLine++ {
 		line, err := buffered.ReadString('\n')
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -77,7 +78,7 @@ func openTable(input io.Reader, names *mapping.ColumnNames) (*table, error) {
 			missing, err := t.setHeader(header, names)
 			if len(missing) == 0 {
 				t.reader = newCSVReader(buffered, delimiter)
-				return t, cmp.Or(err, skippedRowError)
+				return t, cmp.Or(err, skippedRowError, t.checkTitles(titles))
 			}
 			skippedRowError = cmp.Or(skippedRowError, t.checkRowHasHeader(header))
 			t.noteIncompleteHeader(t.headerLine, names, missing)
@@ -85,6 +86,7 @@ func openTable(input io.Reader, names *mapping.ColumnNames) (*table, error) {
 				missingNames = missing
 			}
 		}
+		titles = append(titles, line)
 	}
 	var keys []string
 	for c, name := range names {
@@ -95,6 +97,27 @@ func openTable(input io.Reader, names *mapping.ColumnNames) (*table, error) {
 	return nil, fmt.Errorf("%w has the mapping's columns %q; correct %s in the mapping, "+
 		"or, if the export has no such column, remove that key and its entries in first_row_columns and rules",
 		errNoHeader, missingNames, strings.Join(keys, ", "))
+}
+
+// checkTitles fails if one of the lines above the header has a time, a receipt and a number in their columns.
+func (t *table) checkTitles(lines []string) error {
+	for lineIndex, line := range lines {
+		row, _ := newCSVReader(strings.NewReader(line), t.reader.Comma).Read() // A title need not be valid CSV.
+		getField := func(c mapping.Column) string {
+			if index := t.indexes[c]; index >= 0 && index < len(row) {
+				return strings.TrimSpace(row[index])
+			}
+			return ""
+		}
+		hasNumber := slices.ContainsFunc(mapping.NumberColumns, func(c mapping.Column) bool {
+			return strings.ContainsAny(getField(c), "0123456789")
+		})
+		if hasNumber && getField(mapping.ColumnReceipt) != "" && clockTimePattern.MatchString(getField(mapping.ColumnTime)) {
+			return fmt.Errorf("line %d is a row of a receipt above the first header, in line %d; copy the header to the "+
+				"start of the file", lineIndex+1, t.headerLine)
+		}
+	}
+	return nil
 }
 
 func replaceCarriageReturn(character rune) rune {
@@ -243,7 +266,9 @@ func (t *table) findUnsplitDelimiter() (rune, bool) {
 	return 0, false
 }
 
-func isFilled(field string) bool { return strings.TrimSpace(field) != "" }
+func isFilled(field string) bool {
+	return strings.TrimSpace(field) != "" && field != receipt.DOSEndOfFile
+}
 
 func hashFields(fields []string) (hash uint64) {
 	for index, field := range fields {

@@ -130,7 +130,7 @@ func Parse(input io.Reader) (*Mapping, error) {
 		normalizeChoice("decimal_separator", &m.DecimalSeparator, ".", ","),
 	}
 	problems = append(problems, checkSpellings("types", m.Types, normalizeType),
-		checkSpellings("stores", m.Stores, NormalizeCode), checkSpellings("categories", m.Categories, NormalizeCode))
+		checkSpellings("categories", m.Categories, NormalizeCode))
 	m.ReceiptScope = cmp.Or(m.ReceiptScope, ScopeLaneDay)
 	for key := range m.Columns {
 		if !slices.Contains(ColumnKeys[:], key) {

@@ -29,7 +29,7 @@ type Settings struct {
 	DecimalCount int
 	// CategoryAliases maps normalized till values, ids and names to category ids.
 	CategoryAliases map[string]string
-	// StoreAliases maps normalized till values to store ids.
+	// StoreAliases maps normalized till values to store ids, and to this store's if any spelling in the mapping does.
 	StoreAliases  map[string]string
 	IsOwnIDMapped bool
 	lineItemCount atomic.Int64
@@ -70,8 +70,11 @@ func (s *Settings) buildAliases() error {
 		}
 		maps.Copy(s.CategoryAliases, aliases)
 	}
+	isMapped := map[string]bool{}
 	for value, id := range s.Mapping.Stores {
-		s.StoreAliases[NormalizeCode(value)] = id
+		if code := NormalizeCode(value); !isMapped[code] || id == store {
+			s.StoreAliases[code], isMapped[code] = id, true
+		}
 		s.IsOwnIDMapped = s.IsOwnIDMapped || NormalizeCode(value) == NormalizeCode(store)
 	}
 	for _, value := range slices.Sorted(maps.Keys(s.Mapping.Categories)) {
@@ -97,8 +100,9 @@ func (s *Settings) ResolveCategory(values ...string) string {
 	return cmp.Or(strings.Clone(strings.TrimSpace(values[len(values)-1])), chain.UnknownID)
 }
 
+// IsOwnStore prefers the mapping's own spelling of value, since ids such as 10 and 010 can be two stores.
 func (s *Settings) IsOwnStore(value string) bool {
-	return s.StoreAliases[NormalizeCode(value)] == s.Store.ID
+	return cmp.Or(s.Mapping.Stores[value], s.StoreAliases[NormalizeCode(value)]) == s.Store.ID
 }
 
 func (s *Settings) GetBusinessDay(instant time.Time) cell.Day {

@@ -51,7 +51,7 @@ func InferDateOrder(dateCounts map[string]int, opened *cell.Day) string {
 	for _, count := range dateCounts {
 		fieldCount += count
 	}
-	order := findOnlyOrder(dates, opened)
+	order := FindOnlyOrder(dates, opened)
 	for otherOrder := range NumericLayouts {
 		var others []string
 		decidingCount := 0
@@ -64,15 +64,15 @@ func InferDateOrder(dateCounts map[string]int, opened *cell.Day) string {
 			}
 		}
 		if len(others) == len(dates)-1 && others != nil && (decidingCount == 1 || decidingCount*rareDateRatio < fieldCount) &&
-			findOnlyOrder(others, opened) == "" {
+			FindOnlyOrder(others, opened) == "" {
 			return ""
 		}
 	}
 	return order
 }
 
-// findOnlyOrder returns the order under which all dates are valid, or "" if none or several with other readings are.
-func findOnlyOrder(dates []string, opened *cell.Day) string {
+// FindOnlyOrder returns the order under which all dates are valid, or "" if none or several with other readings are.
+func FindOnlyOrder(dates []string, opened *cell.Day) string {
 	readings := map[string][]cell.Day{}
 	validCount := 0
 	for _, date := range dates {
@@ -115,6 +115,9 @@ func isYearFirstImplausible(readings map[string][]cell.Day, opened *cell.Day) bo
 
 // ParseDate reads a date, and ignores a time of day after it.
 func ParseDate(text, order string) (cell.Day, error) {
+	if len(text) > len(time.DateOnly) && offsetPattern.MatchString(text[len(time.DateOnly):]) {
+		text = text[:len(time.DateOnly)]
+	}
 	if _, err := time.Parse(time.DateOnly, text); err == nil {
 		return cell.ParseDay(text)
 	}
@@ -134,6 +137,9 @@ func ParseDate(text, order string) (cell.Day, error) {
 	}
 	return 0, fmt.Errorf("%.40q is not a date such as 2027-01-07", text)
 }
+
+// offsetPattern matches what XML Schema allows after a date.
+var offsetPattern = regexp.MustCompile(`^(?:Z|[+-]\d\d:\d\d)$`)
 
 // Timestamp is a date and time of day as a file has it.
 type Timestamp struct {

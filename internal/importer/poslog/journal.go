@@ -44,7 +44,7 @@ func SplitJournal(text []byte, startsFile bool) (elements []JournalElement, hasP
 			}
 			isMalformed = isMalformed || depth > 0
 		case length == 0 && next == len(text):
-			return elements, len(bytes.Trim(text[offset:], " \t\r\n\x1a")) > 0, nil
+			return elements, len(bytes.Trim(text[offset:], " \t\r\n"+receipt.DOSEndOfFile)) > 0, nil
 		case bytes.HasPrefix(token, []byte("<!--")):
 		case length == 0 || offset+length > next:
 			length, isMalformed, depth = next-offset, true, 0

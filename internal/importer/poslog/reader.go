@@ -210,11 +210,22 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 	transaction.normalizeLinks(r.Mapping, r.DecimalCount)
 	transaction.collectUnreadLines()
 	p.storeIDs, p.skipReason = transaction.listStoreIDs(), transaction.findSkipReason(r.Mapping)
+	var containerError error
+	if p.skipReason == reasonControl {
+		containerError = filter.checkContainers(r.Mapping)
+	}
+	if containerError != nil { // It can still be a training or cancelled transaction.
+		transaction.RetailTransaction = &posLogRetail{}
+		p.skipReason = transaction.findSkipReason(r.Mapping)
+	}
 	p.estimatedCents = transaction.estimateAmount(r.DecimalCount)
 	converter := posLogConverter{
 		Source:      r.Source,
 		transaction: &transaction,
 		receipt:     &receipt.Receipt{FileLines: []int{p.line}},
+	}
+	if p.skipReason == "" {
+		converter.receipt.SetError(containerError)
 	}
 	switch {
 	case p.err != nil:

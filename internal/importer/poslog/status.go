@@ -104,6 +104,8 @@ func (t *posLogTransaction) hasReturnType(mapping *mapping.Mapping) bool {
 
 func (s posLogStatus) isVoid() bool { return s == statusVoided || s == statusPostVoided }
 
+const reasonControl = "control transactions"
+
 // findSkipReason names the class of a transaction that moved no money, or returns "".
 func (t *posLogTransaction) findSkipReason(mapping *mapping.Mapping) string {
 	isVoid := t.listVoidLinks(statusFinished) != nil
@@ -112,7 +114,7 @@ func (t *posLogTransaction) findSkipReason(mapping *mapping.Mapping) string {
 	case t.CustomerOrderTransaction != nil:
 		return "customer orders"
 	case !isVoid && t.LineItem == nil:
-		return "control transactions"
+		return reasonControl
 	default:
 		t.RetailTransaction = &posLogRetail{}
 	}

@@ -1,6 +1,7 @@
 package poslog
 
 import (
+	"bytes"
 	"encoding/xml"
 	"fmt"
 	"slices"
@@ -20,6 +21,8 @@ type tokenFilter struct {
 	// currencies holds values of ParseCurrency, and unknownAttributes the amounts' attributes that are not understood.
 	currencies        []string
 	unknownAttributes []xml.Attr
+	// saleContainers has the children of the root that hold a nonzero amount of an item or a total, at any depth.
+	saleContainers []string
 }
 
 func (f *tokenFilter) Token() (xml.Token, error) {
@@ -35,12 +38,37 @@ func (f *tokenFilter) Token() (xml.Token, error) {
 			}
 			f.collectAttributes(element)
 			f.names, f.starts = append(f.names, element.Name), append(f.starts, len(f.names))
+		case xml.CharData:
+			f.noteAmount(element)
 		case xml.EndElement:
 			last := len(f.starts) - 1
 			f.names, f.starts = f.names[:f.starts[last]+1], f.starts[:last]
 		}
 		return token, err
 	}
+}
+
+func (f *tokenFilter) noteAmount(text xml.CharData) {
+	if len(f.starts) < 2 {
+		return
+	}
+	name, container := f.names[f.starts[len(f.starts)-1]].Local, f.names[f.starts[1]].Local
+	if (name == "ExtendedAmount" || name == "Total") && bytes.ContainsAny(text, "123456789") &&
+		(f.saleContainers == nil || f.saleContainers[len(f.saleContainers)-1] != container) {
+		f.saleContainers = append(f.saleContainers, container)
+	}
+}
+
+// checkContainers fails if an element that is not known to be a control transaction has amounts, unless the mapping
+// ignores its name.
+func (f *tokenFilter) checkContainers(m *mapping.Mapping) error {
+	for _, name := range f.saleContainers {
+		if !strings.HasSuffix(name, "ControlTransaction") && mapping.NormalizeName(m.FindType(name)) != "ignore" {
+			return fmt.Errorf("the transaction has amounts in the unknown element <%.40s>; if it is no sale or return, "+
+				"map that name to ignore in the mapping's types", name)
+		}
+	}
+	return nil
 }
 
 func (f *tokenFilter) isExtension(name xml.Name) bool {

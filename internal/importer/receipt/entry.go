@@ -38,6 +38,10 @@ type Entry struct {
 	OriginalIDs []string
 	// CanBeVoid is set if one of them is voided, or if the type of its row is unreadable.
 	CanBeVoid bool
+	// LacksOriginal is set for a void whose original is unreadable.
+	LacksOriginal bool
+	// Currency is the code that a JSON line names, or "".
+	Currency string
 	// NetCents is the sales less the refunds. For an invalid entry it is an estimate.
 	NetCents     int64
 	ContentHash  uint64
@@ -107,7 +111,8 @@ func (e *Entry) AddPart(encoded []byte) error {
 		if err != nil {
 			_ = json.Unmarshal(encoded, &link) // Whatever is unreadable stays empty.
 		}
-		e.ID, e.Time = transaction.ID, transaction.Time
+		e.ID, e.Time, e.Currency = transaction.ID, transaction.Time, transaction.Currency
+		e.LacksOriginal = link.Type == pos.Void && link.OriginalID == ""
 		if link.OriginalID != "" {
 			e.OriginalIDs, e.CanBeVoid = []string{link.OriginalID}, link.Type != pos.Return
 		}
@@ -159,6 +164,7 @@ func (s *Source) AddReceipts(receipts []*Receipt, discountSign string) {
 		e := &Entry{ID: r.ID, Time: r.Time, plainTime: r.PlainTime, rowSpan: r.rowSpan, Source: s, FileLines: r.FileLines}
 		for _, line := range r.Lines {
 			e.NetCents += GetNetCents(line.Kind, line.AmountCents)
+			e.LacksOriginal = e.LacksOriginal || line.Kind == mapping.KindVoid && line.OriginalID == ""
 			if line.OriginalID != "" {
 				e.OriginalIDs, e.CanBeVoid = append(e.OriginalIDs, line.OriginalID), e.CanBeVoid || line.Kind == mapping.KindVoid
 			}

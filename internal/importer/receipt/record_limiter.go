@@ -1,9 +1,13 @@
 package receipt
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 )
+
+// DOSEndOfFile ends the files of some DOS programs, which overwrite it when they append.
+const DOSEndOfFile = "\x1a"
 
 var errRecordTooLarge = fmt.Errorf(
 	"one record exceeds the limit of %d bytes; check for an unclosed quote or element", MaxRecordBytes)
@@ -21,8 +25,8 @@ func (l *RecordLimiter) Read(buffer []byte) (int, error) {
 	}
 	count, err := l.Reader.Read(buffer)
 	l.byteCount += count
-	if count > 0 {
-		l.LastByte = buffer[count-1]
+	if text := bytes.TrimRight(buffer[:count], DOSEndOfFile); len(text) > 0 {
+		l.LastByte = text[len(text)-1]
 	}
 	return count, err
 }

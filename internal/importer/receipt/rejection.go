@@ -31,6 +31,8 @@ type RejectedRecord struct {
 	OriginalIDs []string
 	// IsOutsideTotals is set if its own day's totals need not show its effect on the days of its originals.
 	IsOutsideTotals bool
+	// LacksOriginal is set for a void whose original is unreadable, and so can be on any day of the correction window.
+	LacksOriginal bool
 	// RecordedDay is the business day of the recorded receipt in a conflict, or 0.
 	RecordedDay cell.Day
 }
@@ -40,6 +42,7 @@ func (e *Entry) BuildRecord(code, message string) RejectedRecord {
 	r := RejectedRecord{
 		Rejection: e.BuildRejection(code, message), Source: e.Source, ReportID: FormatReportID(e.HashIdentity()),
 		Time: e.Time, Duration: e.Duration, OriginalIDs: e.OriginalIDs, IsOutsideTotals: e.CanBeVoid,
+		LacksOriginal: e.LacksOriginal,
 	}
 	if e.Time.IsZero() {
 		if date, hasDate := ParseID(e.ID).GetDay(); hasDate {
