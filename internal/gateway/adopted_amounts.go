@@ -5,6 +5,8 @@ package gateway
 
 import (
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/balance"
+	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/link"
 )
 
@@ -79,4 +81,24 @@ func (e *engine) matchAdoptedAmounts(r, sale *link.Record) error {
 		current.AddPossibleRefund(r.Day, original.SumLines().Cents, original.Kind == link.KindSale && original.Day == r.Day)
 	}
 	return nil
+}
+
+// describeBalanceRecord tells the ledger of r, which has entered the balance, if it can explain a negative correction.
+func (e *engine) describeBalanceRecord(r, sale *link.Record) {
+	current, amount := &e.state.Recovery, r.SumLines()
+	isPromptRefund := r.Kind == link.KindVoid && sale != nil && current.mayHold(sale) && e.links.IsPromptVoid(r, sale)
+	switch negated := (basket.Amount{}).Subtract(amount); {
+	case r.Kind == link.KindCancellation && sale != nil:
+		current.AddPromptVoid(r.SaleDay, amount, false)
+	case r.Kind == link.KindSale && r.IsUndo:
+		current.RemovePromptVoid(r.Day, amount, false)
+	case isPromptRefund && r.IsUndo:
+		current.RemovePromptVoid(r.Day, negated, true)
+	case isPromptRefund && amount == sale.SumLines():
+		current.AddPromptVoid(r.Day, amount, true)
+	case r.Kind == link.KindSale:
+		current.AddNegativeEffect(r.Day, balance.Amounts{Sales: amount})
+	case r.Kind != link.KindCancellation && !r.IsUndo && !r.IsCopy:
+		current.AddNegativeEffect(r.Day, balance.Amounts{Paid: amount})
+	}
 }

@@ -1,10 +1,10 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -26,11 +26,7 @@ func newClearedStoreWithNegativeSale(t *testing.T) (*testStore, []simulate.Trans
 	return s, journal
 }
 
-// The correction lowers sales, so it waits for control totals, and the clearing ends the gap that shows it.
 func TestClearedDayCountsAReplayedSaleWithANegativeTotal(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the recorded sales are 2190 cents, expected 1690; gaps are "cleared 0..0"`) {
-		return
-	}
 	s, journal := newClearedStoreWithNegativeSale(t)
 	if actual, expected := s.getRecorded().SalesCents, sumTransactions(journal).SalesCents; actual != expected {
 		t.Fatalf("the recorded sales are %d cents, expected %d; gaps are %q", actual, expected, s.formatGaps())
@@ -79,4 +75,29 @@ func TestRebuildReopensNoClearedDay(t *testing.T) {
 	s.syncCentral()
 	s.settle()
 	s.requireGaps("gateway_replaced 4..4, cleared 0..0")
+}
+
+func TestClearedDayCountsAReplayedVoid(t *testing.T) {
+	for originalID, expectedCents := range map[string]int64{"a-3": 2190 - 40 - 103, "return": 2190} {
+		journal := append(newPricedSales("a", 20, time.Hour, 100), newReturn("return", "a-0", time.Hour, 40))
+		s := newRestoredStore(t, journal)
+		journal = append(journal, newVoid("void", originalID, time.Hour))
+		s.send(journal...)
+		s.settle()
+		s.clearFirstDay()
+		s.requireRecordedNet(expectedCents)
+	}
+}
+
+func TestClearingOfAPartialReplayLowersNoSales(t *testing.T) {
+	journal := append(newPricedSales("a", 20, time.Hour, 100), newSale("large", time.Hour, 900),
+		newSale("negative", time.Hour, -500))
+	s := newRestoredStore(t, journal)
+	expected := s.getRecorded()
+	s.send(slices.Concat(journal[:20], journal[21:], newPricedSales("new", 2, time.Hour, 100))...)
+	s.settle()
+	s.clearFirstDay()
+	if actual := s.getRecorded(); actual != expected {
+		t.Errorf("the recorded totals are %+v, expected %+v", actual, expected)
+	}
 }

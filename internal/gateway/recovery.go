@@ -125,6 +125,7 @@ func (e *engine) addToBalance(r, sale *link.Record) {
 		current.AddEffect(r.Day, balance.Amounts{Paid: r.SumLines()}, isArrival)
 		current.AddEffect(saleDay, balance.Amounts{Refunds: r.SumLines()}, false)
 	}
+	e.describeBalanceRecord(r, sale)
 	if e.builder.gaps[wire.Gap_CLEARED].contains(day) && txlog.Position(r.Sequence) > e.state.ClearingPositions[day] {
 		current.ReopenedDays.add(day, day)
 	}
@@ -147,6 +148,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			AwaitsReplay: e.hasLanes(day) && !e.state.Lanes.hasClaim(),
 			DeletedSales: toSalesAmounts(deleted.Sales),
 			HasEvidence:  !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
+			IsCleared:    e.isAcceptedByClearing(day),
 			IsCovered:    e.state.Lanes.CoveredDays.contains(day),
 			SaleCount:    received.countSales(),
 			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
@@ -184,11 +186,15 @@ func (e *engine) recordClearing(days cell.DayRange) {
 	e.state.ClearingPositions = positions
 }
 
+func (e *engine) isAcceptedByClearing(day cell.Day) bool {
+	return e.builder.gaps[wire.Gap_CLEARED].contains(day) && !e.state.Recovery.ReopenedDays.contains(day)
+}
+
 // addWaitingGaps makes gaps of the days with a saved transaction that may not count yet, verified or not. A clearing
 // accepts only the transactions that had entered the balance by then.
 func (e *engine) addWaitingGaps() {
 	for _, day := range e.state.Recovery.ListWaitingDays() {
-		if !e.builder.gaps[wire.Gap_CLEARED].contains(day) || e.state.Recovery.ReopenedDays.contains(day) {
+		if !e.isAcceptedByClearing(day) {
 			e.builder.gaps[cmp.Or(e.state.Recovery.Reason, wire.Gap_GATEWAY_REPLACED)].add(day, day)
 		}
 	}

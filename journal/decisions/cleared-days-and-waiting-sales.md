@@ -14,7 +14,9 @@ the day lacked one basket with a total of -55,054,291 cents, so it was too low i
 
 No such answer was exact. The checker is right, and is unchanged: the manual says that cleared days have the sales that have arrived.
 
-## Open: a clearing does not release a negative correction
+## A clearing did not release a negative correction
+
+This was [fixed later](../bugs/clearing-keeps-negative-correction.md), with the third option.
 
 The correction of an unproven group may lower no measure, so it waits for control totals, and the clearing ends the gap that showed it.
 Here that lasted one version. Without totals it is permanent. `TestClearedDayCountsAReplayedSaleWithANegativeTotal` is marked as a known bug, and the checker can fail on it again.

@@ -13,6 +13,8 @@ type DayFacts struct {
 	HasEvidence bool
 	// AwaitsReplay is set while a replay that needs no operator has yet to end. It can stop between a sale and its void.
 	AwaitsReplay bool
+	// IsCleared is set if the operator has accepted the day with the transactions that it has now.
+	IsCleared bool
 	// IsCovered is set if every lane has reported the whole day.
 	IsCovered bool
 	// SaleCount counts the log's sales, including the cancelled ones.
@@ -88,6 +90,7 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 	r.applyDeletions()
 	for _, g := range l.Groups {
 		r.applyEvidence(g)
+		r.rebookVoids(g)
 	}
 	r.wholeSince = max(l.FindLastUnprovenDay()+1, l.LinkableSince)
 	r.flagDependentDays()
@@ -128,6 +131,9 @@ func (r *reconciliation) applyDeletions() {
 			if g.hasUncertainSaleDates() && r.isDeleted(day) {
 				r.correctableSince = max(r.correctableSince, day+1)
 			}
+			if len(g.PromptVoids)+len(g.NegativeEffects) > 0 && r.isDeleted(day) {
+				g.PromptVoids, g.NegativeEffects, r.hasChanged = nil, nil, true
+			}
 		}
 	}
 }
@@ -164,10 +170,11 @@ func (r *reconciliation) isDependent(day cell.Day) bool {
 		(facts.HasUnlinkedReturn || facts.HasUnlinkedVoid) && r.mayLackOriginals(day)
 }
 
-// flagDependentDays leaves out the groups that were never flagged: their refunds were booked before the loss.
+// flagDependentDays leaves out the released groups that were never flagged: their refunds were booked before the
+// loss.
 func (r *reconciliation) flagDependentDays() {
 	for day := r.wholeSince; r.mayLackOriginals(day); day++ {
-		if g := r.findGroup(day); (g == nil || g.WasFlagged) && r.isDependent(day) {
+		if g := r.findGroup(day); (g == nil || g.WasFlagged || !g.WasReleased) && r.isDependent(day) {
 			r.flagGroup(r.ensureGroup(day))
 		}
 	}
@@ -206,10 +213,17 @@ func (r *reconciliation) selectCertainSales(g *group) Amounts {
 
 // correctSalesAndPaid books the refunds paid on their own day by sale date too, so both bases keep the same sum.
 func (r *reconciliation) correctSalesAndPaid(g *group) {
+	isCleared := len(g.NegativeEffects) > 0 && r.isCleared(g)
+	if isCleared && g.hasExplainedSales() {
+		r.corrections.takeFromBalance(g, g.Balance.SelectSales())
+	}
 	r.corrections.takeIfCertain(g, r.selectCertainSales(g))
 	// Released cells can lack a return of the log because they have its void, which may be of any later day.
 	mayLackVoid := g.WasReleased && !g.HasArrival && g.Balance.Paid.Cents > 0 && g.getLastDay() < r.wholeSince
 	if r.isFinal(g) && !mayLackVoid && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
+		if isCleared && g.hasExplainedPaid() {
+			r.corrections.takeFromBalance(g, g.Balance.selectPaid())
+		}
 		r.corrections.takeIfCertain(g, g.Balance.selectPaid())
 	}
 }

@@ -153,6 +153,7 @@ func TestDayThatIsDeletedBeforeALaterOneIsProvenKeepsItsFlag(t *testing.T) {
 func TestDeletedUnlinkedReturnKeepsItsRefundOnTheSaleDay(t *testing.T) {
 	l := newTestLedger(t, testDayCount)
 	l.FlagDay(0)
+	l.MarkReleased(func(day cell.Day) bool { return day > 0 })
 	l.AddCounted(2, newRefunds(500, 0))
 	l.AddCounted(3, newRefunds(0, 500))
 	l.AddEffect(3, newRefunds(500, 500), true)
@@ -192,4 +193,12 @@ func TestReversibleDayStaysUnverifiedUntilALostReversalReachesIt(t *testing.T) {
 	l.requireResult(Corrections{6: newRefunds(-40, -40)}, 4, 6)
 	l.proveDays(4, 5)
 	l.requireResult(Corrections{4: newRefunds(-40, 0), 6: newRefunds(40, 0)})
+}
+
+// The group of a day after the adoption exists once a cancellation of a lost sale has entered its balance.
+func TestUnreleasedGroupDependsOnAnUnprovenSaleDay(t *testing.T) {
+	l := newTestLedger(t, testDayCount-1)
+	l.AddEffect(testDayCount, Amounts{}, false)
+	l.AddVoid(testDayCount, testDayCount-1)
+	l.requireResult(Corrections{}, testDayCount-1, testDayCount)
 }

@@ -17,8 +17,8 @@ type requirement struct {
 	UnmatchedPaidCents int64 `json:"unmatched_paid_cents,omitempty"`
 	// CancellableCents is the most that the log's voids of same-day sales can have added besides.
 	CancellableCents int64 `json:"cancellable_cents,omitempty"`
-	// SalesExcess is the log's sales minus the adopted ones.
-	SalesExcess Amounts `json:"sales_excess,omitzero"`
+	// Excess is the effects of the log minus the adopted amounts.
+	Excess Amounts `json:"excess,omitzero"`
 	Shortfall
 }
 
@@ -91,7 +91,7 @@ func (r *reconciliation) applyEvidence(g *group) {
 func (r *reconciliation) findShortfall(g *group) Shortfall {
 	saleCount, paidCents := g.MinSaleCount, g.UnmatchedPaidCents
 	// If the cells had every lane's sales and the log has the same, they booked no cancellation as a refund.
-	hasSameSales, hasUnknownRefund := g.WasReleased && g.SalesExcess == Amounts{}, false
+	hasSameSales, hasUnknownRefund := g.WasReleased && g.Excess.SelectSales() == Amounts{}, false
 	for _, day := range g.Days {
 		facts := r.getFacts(day)
 		saleCount -= facts.SaleCount

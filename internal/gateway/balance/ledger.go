@@ -1,10 +1,11 @@
 // Package balance corrects cells that a gateway has adopted without their transactions. It does no I/O and reads no
 // clock. See docs/internals/gateway-recovery.md. Its invariants are:
 //
-//  1. For each group of days and each measure, cells + pending + balance = the effects of the log. So once the log is
-//     whole, releasing the balance is exact, whatever was released before.
+//  1. For each group of days and each measure, cells + pending + balance = the effects of the log, with each
+//     prompt void in either booking. So once the log is whole, releasing the balance is exact.
 //  2. Only evidence proves that the log has a day whole. No sum does, but one below the adopted cells refutes it.
 //  3. A correction of an unproven group lowers neither sales nor refunds paid, since the log may lack transactions.
+//     Only a clearing releases one that the negative transactions of the log explain.
 //  4. A group that is not unverified counts exactly its transactions, whatever the unproven days hold.
 //  5. The corrections of one call of Reconcile add the same amount to both refund bases.
 package balance
@@ -53,6 +54,9 @@ type group struct {
 	UnprovenDays []cell.Day `json:"unproven_days,omitempty"`
 	Balance      Amounts    `json:"balance,omitzero"`
 	requirement
+	// PromptVoids and NegativeEffects describe single records of the log, and are deleted with them.
+	PromptVoids     []promptVoid `json:"prompt_voids,omitempty"`
+	NegativeEffects []Amounts    `json:"negative_effects,omitempty"`
 	// IsFlagged is set while the cells may be wrong, and WasFlagged from then on. The cells of any other group are right
 	// as they are, so a partial replay must not change them.
 	IsFlagged  bool `json:"is_flagged,omitempty"`
@@ -129,7 +133,7 @@ func (l *Ledger) JoinDays(first, second cell.Day) {
 // AddCounted records amounts of day that are in the cells or pending, and have not come from the log.
 func (l *Ledger) AddCounted(day cell.Day, counted Amounts) {
 	g := l.ensureGroup(day)
-	g.Balance, g.SalesExcess = g.Balance.Subtract(counted), g.SalesExcess.Subtract(counted.SelectSales())
+	g.Balance, g.Excess = g.Balance.Subtract(counted), g.Excess.Subtract(counted)
 }
 
 // AddEffect records the effect on day of a log record that the adopted cells may hold. isArrival is false for a record
@@ -137,7 +141,7 @@ func (l *Ledger) AddCounted(day cell.Day, counted Amounts) {
 func (l *Ledger) AddEffect(day cell.Day, effect Amounts, isArrival bool) {
 	g := l.ensureGroup(day)
 	g.Balance, g.IsFlagged, g.HasArrival = g.Balance.Add(effect), g.WasFlagged, g.HasArrival || isArrival
-	g.SalesExcess = g.SalesExcess.Add(effect.SelectSales())
+	g.Excess = g.Excess.Add(effect)
 }
 
 // TakeUnreleasedPaid removes up to limit from the positive refunds paid of the groups that were not released, flags

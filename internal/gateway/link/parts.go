@@ -126,7 +126,7 @@ func (l *Linker) ListRevisedDays(id string, isVoid bool) (days []cell.Day, err e
 	laterParts, err := l.listLaterParts(first)
 	for _, part := range append(laterParts, first) {
 		if err == nil && part.Kind == KindReturn {
-			part, err = l.findCurrentReturn(part)
+			part, _, err = l.findCurrentReturn(part)
 		}
 		if err == nil && part.SaleSequence != 0 {
 			days, err = l.appendVoidDays(append(days, part.SaleDay), part.OriginalID)

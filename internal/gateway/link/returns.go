@@ -114,6 +114,10 @@ func (l *Linker) relinkReturns(returns []*Record, sale *Record, voidTime int64, 
 func (l *Linker) updateReturnVoid(original *Record, receiptVoidTime int64, now time.Time) error {
 	void, err := l.FindVoid(original)
 	voidTime := min(void.Time, receiptVoidTime)
+	if err != nil || voidTime == NoVoid && len(void.effects) == 0 {
+		return err
+	}
+	current, savedLink, err := l.findCurrentReturn(original)
 	if err != nil {
 		return err
 	}
@@ -121,7 +125,10 @@ func (l *Linker) updateReturnVoid(original *Record, receiptVoidTime int64, now t
 	for _, effect := range void.effects {
 		// An effect of a reassigned void cannot stand for another void, since a later visit would undo it.
 		// One that precedes a replayed return mirrors the lost record, whose link may differ.
-		isCurrent := effect.Kind == KindReturnVoid && effect.Sequence > original.Sequence
+		// So may one whose return has lost the copy that changed its link.
+		hasSameLink := effect.SaleSequence == savedLink || effect.SaleSequence == current.SaleSequence ||
+			l.store.IsSaleDeleted(current)
+		isCurrent := effect.Kind == KindReturnVoid && effect.Sequence > original.Sequence && hasSameLink
 		if isCurrent && voidTime != NoVoid && (!void.isReassigned || effect.Time == voidTime) {
 			isApplied = true
 		} else if err := l.store.AppendRecord(buildUndo(effect, now)); err != nil {
@@ -131,28 +138,26 @@ func (l *Linker) updateReturnVoid(original *Record, receiptVoidTime int64, now t
 	if isApplied {
 		return nil
 	}
-	current, err := l.findCurrentReturn(original)
-	if err != nil {
-		return err
-	}
 	due := buildUndo(current, now)
 	due.Kind, due.IsUndo, due.OriginalID, due.Time = KindReturnVoid, false, original.ID, voidTime
 	due.TargetSequence = 0 // It stays valid when the return is lost and replayed.
 	return l.store.AppendRecord(due)
 }
 
-// findCurrentReturn returns the last copy of original, with the link that it has in the buffer.
-func (l *Linker) findCurrentReturn(original *Record) (*Record, error) {
+// findCurrentReturn returns the last copy of original, with the link that it has in the buffer, and the SaleSequence
+// that it has in the log.
+func (l *Linker) findCurrentReturn(original *Record) (current *Record, savedLink uint64, err error) {
 	copies, err := l.findRecords(func(r *Record) bool { return r.ID == original.ID }, HashID(original.ID))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	current := copies[len(copies)-1]
+	current = copies[len(copies)-1]
+	savedLink = current.SaleSequence
 	sale, err := l.FindOriginal(current.OriginalID)
 	if sale == nil {
-		return current, err
+		return current, savedLink, err
 	}
 	saleVoid, err := l.FindVoid(sale)
 	saleVoid.dropCancelledLink(current)
-	return current, err
+	return current, savedLink, err
 }

@@ -238,12 +238,16 @@ func (l *Linker) buildSaleVoid(saleID string, sale *Record, returns []*Record, v
 	return void
 }
 
-// mayCancel reports whether void is dated before the hour of sale closes, on the same day. A replay then decides as the
-// live gateway did, and no day's net sales depend on the decision. Adopted cells hold no void after their horizon.
-func (l *Linker) mayCancel(void, sale *Record) bool {
+// IsPromptVoid reports whether void is dated before the hour of sale closes, on the same day. Only such a void can
+// cancel, so that no day's net sales depend on that decision.
+func (l *Linker) IsPromptVoid(void, sale *Record) bool {
 	_, hourEnd := l.store.GetCalendar().GetSlotBounds(sale.Day, sale.Slot)
-	return void.Day == sale.Day && void.Time < hourEnd.Add(privacy.GracePeriod).Unix() &&
-		(l.store.MayBeAdopted(void) || !l.store.MayBeAdopted(sale))
+	return void.Day == sale.Day && void.Time < hourEnd.Add(privacy.GracePeriod).Unix()
+}
+
+// mayCancel reports whether void can cancel sale. Adopted cells hold no void after their horizon.
+func (l *Linker) mayCancel(void, sale *Record) bool {
+	return l.IsPromptVoid(void, sale) && (l.store.MayBeAdopted(void) || !l.store.MayBeAdopted(sale))
 }
 
 // buildUndo returns the record that reverses effect, a refund.

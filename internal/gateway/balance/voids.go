@@ -1,0 +1,121 @@
+package balance
+
+// A void that is dated before its sale's hour closes is a cancellation or a refund, depending on whether a release came
+// between the two. Both are right, and the net sales are equal. The log of a replay cannot know which the adopted cells
+// have, so the ledger books each such void as the sums of those cells show.
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
+)
+
+// maxSearchStepCount bounds one search for a subset. It finds any 2 of 400 voids, and any 3 of 80.
+const maxSearchStepCount = 100_000
+
+// promptVoid is a void that can be booked either way.
+type promptVoid struct {
+	Amount basket.Amount `json:"amount"`
+	// IsRefund is its booking in the log, and IsRebooked is set if the balance has the other.
+	IsRefund   bool `json:"is_refund,omitempty"`
+	IsRebooked bool `json:"is_rebooked,omitempty"`
+}
+
+// getRebooking returns what the other booking adds to that of the log.
+func (v promptVoid) getRebooking() Amounts {
+	asRefund := Amounts{Sales: v.Amount, Footfall: 1, Refunds: v.Amount, Paid: v.Amount}
+	if v.IsRefund {
+		return Amounts{}.Subtract(asRefund)
+	}
+	return asRefund
+}
+
+// AddPromptVoid follows AddEffect for a void of a whole sale of day that is dated before that sale's hour closed.
+func (l *Ledger) AddPromptVoid(day cell.Day, amount basket.Amount, isRefund bool) {
+	g := l.ensureGroup(day)
+	g.PromptVoids = append(g.PromptVoids, promptVoid{Amount: amount, IsRefund: isRefund})
+}
+
+// RemovePromptVoid follows AddEffect for the undo of such a void.
+func (l *Ledger) RemovePromptVoid(day cell.Day, amount basket.Amount, isRefund bool) {
+	g := l.ensureGroup(day)
+	isUndone := func(v promptVoid) bool { return v.Amount == amount && v.IsRefund == isRefund }
+	if index := slices.IndexFunc(g.PromptVoids, isUndone); index >= 0 {
+		g.setRebooked(index, false)
+		g.PromptVoids = slices.Delete(g.PromptVoids, index, index+1)
+	}
+}
+
+func (g *group) setRebooked(index int, isRebooked bool) {
+	switch void := &g.PromptVoids[index]; {
+	case void.IsRebooked == isRebooked:
+	case isRebooked:
+		void.IsRebooked, g.Balance = true, g.Balance.Add(void.getRebooking())
+	default:
+		void.IsRebooked, g.Balance = false, g.Balance.Subtract(void.getRebooking())
+	}
+}
+
+// rebookVoids selects the voids whose other booking makes the log's sales equal the adopted ones or, once the log is
+// whole, its refunds paid. If the log has both new sales and new refunds, no sum shows them, and the selection stays.
+func (r *reconciliation) rebookVoids(g *group) {
+	if len(g.PromptVoids) == 0 || r.findShortfall(g).SaleCount > 0 {
+		return
+	}
+	rebookings := make([]Amounts, len(g.PromptVoids))
+	for index, void := range g.PromptVoids {
+		rebookings[index] = void.getRebooking()
+	}
+	indexes, found := findZeroSubset(g.Excess, rebookings, Amounts.SelectSales)
+	paid := g.Excess.selectPaid()
+	for _, index := range indexes {
+		paid = paid.Add(rebookings[index].selectPaid())
+	}
+	// A new sale that equals a refunded void must not remove that refund. Nor may a cancelled sale add one in place of an
+	// equal sale that a partial replay lacks.
+	if len(indexes) > 0 && (paid.hasNegativeMeasure() || paid != Amounts{} && !r.isCleared(g)) {
+		found = false
+	}
+	if !found && g.isProven() {
+		indexes, found = findZeroSubset(g.Excess, rebookings, Amounts.selectPaid)
+	}
+	for index, void := range g.PromptVoids {
+		if isRebooked := slices.Contains(indexes, index); found && isRebooked != void.IsRebooked {
+			g.setRebooked(index, isRebooked)
+			r.hasChanged = true
+		}
+	}
+}
+
+// findZeroSubset returns the indexes of terms that, with start, sum to zero in the measures that selectMeasures keeps.
+// It tries none, all, and then ever larger subsets.
+func findZeroSubset(start Amounts, terms []Amounts, selectMeasures func(Amounts) Amounts) (indexes []int, found bool) {
+	isZero := func(sum Amounts) bool { return selectMeasures(sum) == Amounts{} }
+	total := start
+	for index, term := range terms {
+		indexes, total = append(indexes, index), total.Add(term)
+	}
+	if isZero(start) {
+		return nil, true
+	} else if isZero(total) {
+		return indexes, true
+	}
+	stepCount := 0
+	var search func(sum Amounts, first, size int) bool
+	search = func(sum Amounts, first, size int) bool {
+		for index := first; size > 0 && index <= len(terms)-size && stepCount < maxSearchStepCount; index++ {
+			stepCount++
+			if search(sum.Add(terms[index]), index+1, size-1) {
+				indexes = append(indexes, index)
+				return true
+			}
+		}
+		return size == 0 && isZero(sum)
+	}
+	indexes = nil
+	for size := 1; size < len(terms) && !found; size++ {
+		found = search(start, 0, size)
+	}
+	return indexes, found
+}
