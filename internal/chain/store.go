@@ -66,6 +66,9 @@ type Retirement struct {
 	IsPurged bool `json:"is_purged,omitempty"`
 }
 
+// IsRetired reports whether the store has a Retirement.
+func (s *Store) IsRetired() bool { return s.Retirement != Retirement{} }
+
 // FormatPlaceholderID returns the id of a store of which only the code is known.
 func FormatPlaceholderID(code StoreCode) string { return fmt.Sprintf("unknown-store-%d", code) }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/bundle"
@@ -68,6 +69,7 @@ func (o *Operator) applyFile(
 	if err != nil {
 		return err
 	}
+	var relisted []pki.Node
 	err = o.commitEdit(ctx, func(current *record, next *chain.Catalog) ([]pki.Node, error) {
 		file, err := readFile()
 		if err != nil {
@@ -77,7 +79,8 @@ func (o *Operator) applyFile(
 		if err != nil {
 			return nil, err
 		}
-		*next = *compiled
+		*next, relisted = *compiled, listRelistedStores(current.Catalog, compiled)
+		o.markRemovedSales(ctx, next)
 		if err := adjust(file, next); err != nil {
 			return nil, err
 		}
@@ -85,6 +88,12 @@ func (o *Operator) applyFile(
 	})
 	if _, fileErr := readFile(); err != nil {
 		return cmp.Or(fileErr, err)
+	}
+	if len(relisted) > 0 {
+		if err := o.directory.ReissueBundles(relisted, time.Now()); err != nil {
+			return err
+		}
+		o.publishCertificates(ctx)
 	}
 	return o.directory.MarkApplied()
 }

@@ -23,11 +23,20 @@ const DefaultTokenDays = 7
 // Revoke makes the aggregators refuse every certificate and enrolment token issued so far to nodes, and each renewal
 // of them. Renew or InviteStores readmits a node.
 func (o *Operator) Revoke(ctx context.Context, nodes []pki.Node) error {
+	return o.revokeNodes(ctx, nodes, true)
+}
+
+// revokeNodes also retires the stores among nodes, if shouldRetire is set.
+func (o *Operator) revokeNodes(ctx context.Context, nodes []pki.Node, shouldRetire bool) error {
 	err := o.editCatalog(ctx, func(next *chain.Catalog) error {
 		storeCodes := chain.NewIndex(next).Stores
 		for _, node := range nodes {
-			if _, isStore := storeCodes[node.ID]; len(o.directory.ListSerials(node)) == 0 && (node.IsAggregator || !isStore) {
+			code, isStore := storeCodes[node.ID]
+			isStore = isStore && !node.IsAggregator
+			if len(o.directory.ListSerials(node)) == 0 && !isStore {
 				return fmt.Errorf("the chain has no %s", node)
+			} else if isStore && shouldRetire {
+				retireStore(next, &next.Stores[code])
 			}
 			revokeSerials(next, o.directory.ListSerials(node)...)
 		}

@@ -112,7 +112,7 @@ func (o *Operator) buildProposal(ctx context.Context, current *record, edit cata
 	if err != nil {
 		return nil, err
 	}
-	o.directory.AddCertificates(next)
+	o.addCertificates(next)
 	revision := current.Catalog.Revision
 	next.Revision = selectRevision(revision, current.source.NewerGatewayRevision > revision)
 	proposed.Snapshot, err = signed.Sign(current.Snapshot, next, o.directory.GetSigner())

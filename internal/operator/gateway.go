@@ -20,7 +20,7 @@ const replayLookbackDays = 366
 // token and the business dates that the till's journal must be replayed for. The tills keep their token.
 func (o *Operator) ReplaceGateway(ctx context.Context, storeID string) error {
 	nodes := []pki.Node{{ID: storeID}}
-	if err := o.Revoke(ctx, nodes); err != nil {
+	if err := o.revokeNodes(ctx, nodes, false); err != nil {
 		return err
 	}
 	if err := o.markUnsyncedLoss(ctx, storeID); err != nil {

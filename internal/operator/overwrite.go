@@ -20,6 +20,11 @@ func checkOverwrites(applied, current, next *chain.Catalog) error {
 	appliedValues, currentValues, nextValues := listFileValues(applied), listFileValues(current), listFileValues(next)
 	names := maps.Clone(currentValues)
 	maps.Copy(names, nextValues)
+	for _, store := range current.Stores { // A lost entry has no values to keep, and only the chain file restores it.
+		if store.IsMissing {
+			maps.DeleteFunc(names, func(name, _ string) bool { return strings.HasPrefix(name, "store "+store.ID+" ") })
+		}
+	}
 	var overwrites []string
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		if value := currentValues[name]; value != appliedValues[name] && value != nextValues[name] {
@@ -55,6 +60,7 @@ func listFileValues(catalog *chain.Catalog) fileValues {
 			values[prefix+" region"] = catalog.Regions[store.Region].ID
 			store.Code, store.Region, store.Shard, store.AcceptedEpoch = 0, 0, 0, 0
 			store.OwnClosures, store.FormerRegions, store.Clearings, store.HasUnsyncedLoss = nil, nil, nil, false
+			store.Retirement = chain.Retirement{}
 			values.addFields(prefix, store)
 		}
 	}

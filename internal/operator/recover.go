@@ -184,13 +184,16 @@ func (o *Operator) signRecovery(
 	if err != nil {
 		return nil, err
 	}
-	o.directory.AddCertificates(next)
+	o.addCertificates(next)
 	recovered.Snapshot, err = merge.Recover(o.directory.GetSigner())
 	if err != nil {
 		return nil, err
 	}
 	for _, conflict := range merge.Conflicts {
 		o.printLine("%s; replace each gateway that has those codes", conflict)
+	}
+	if len(merge.ContestedSettings) > 0 {
+		o.printLine("two branches have changed %s; apply the chain file now", strings.Join(merge.ContestedSettings, ", "))
 	}
 	if merge.IsCentralMissing {
 		o.printLine("the last changes of analyst tokens and store groups are lost: apply the chain file, and add the tokens")

@@ -10,6 +10,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/pki"
 )
 
 func (o *Operator) listStores(ctx context.Context) (list client.StoreList, err error) {
@@ -95,7 +96,8 @@ func (o *Operator) publishClearing(
 }
 
 // PurgeStore makes answers stop expecting a store that has never traded: a mistyped id that the chain file no longer
-// lists, or a placeholder whose gateway will not return. Its code is never allocated again.
+// lists, or a placeholder whose gateway will not return. It retires the store, whose code is never
+// allocated again.
 func (o *Operator) PurgeStore(ctx context.Context, storeID string) error {
 	err := o.editCatalog(ctx, func(next *chain.Catalog) error {
 		code, isKnown := chain.NewIndex(next).Stores[storeID]
@@ -105,21 +107,20 @@ func (o *Operator) PurgeStore(ctx context.Context, storeID string) error {
 		store := &next.Stores[code]
 		if store.HasPlaceholderID() {
 			store.IsMissing, store.Removed, store.Closed = false, true, new(cell.Day)
-			store.AcceptedEpoch = next.MinEpoch
+			store.AcceptedEpoch, store.Retirement.IsPurged = next.MinEpoch, true
+			retireStore(next, store)
 			return nil
 		} else if !store.Removed {
 			return fmt.Errorf("the chain file still lists store %q; delete its entry, and apply the file first", storeID)
 		}
-		query := client.Query{
-			From: cell.Day(0).String(), To: cell.MaxDay.String(), Filter: client.Filter{Store: []string{storeID}},
-		}
-		var result struct{ Total client.Totals }
-		if err := o.callAny(ctx, http.MethodPost, queryPath, query, &result); err != nil {
+		if hasSales, err := o.hasSales(ctx, storeID); err != nil {
 			return fmt.Errorf("cannot tell whether store %q has sales: %w", storeID, err)
-		} else if result.Total != (client.Totals{}) {
+		} else if hasSales {
 			return fmt.Errorf("store %q has sales, so its history stays", storeID)
 		}
-		store.HasHistory = false
+		store.HasHistory, store.Retirement.IsPurged = false, true
+		retireStore(next, store)
+		revokeSerials(next, o.directory.ListSerials(pki.Node{ID: storeID})...)
 		return nil
 	})
 	if err == nil {

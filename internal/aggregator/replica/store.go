@@ -69,6 +69,7 @@ func (n *Node) loadStore(code chain.StoreCode) *store {
 	s.change = n.changes.PushBack(s)
 	n.stores[code] = s
 	n.resetStore(s)
+	s.local.lostEpoch = n.catalog.OmittedPromises[code] // A store that is new here can have had versions in a fork.
 	return s
 }
 

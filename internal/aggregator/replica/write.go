@@ -75,7 +75,8 @@ func (n *Node) startQueuedWrite(s *store) {
 		return
 	}
 	// The catalog outlasts the disks, and takes each state below its accepted epoch for that of a restore.
-	promise := crdt.Promise{Epoch: max(s.local.getMinEpoch(), n.catalog.Stores[s.code].AcceptedEpoch)}
+	catalogEpoch := max(n.catalog.Stores[s.code].AcceptedEpoch, n.catalog.OmittedPromises[s.code])
+	promise := crdt.Promise{Epoch: max(s.local.getMinEpoch(), catalogEpoch)}
 	for _, e := range s.entries {
 		if e.promise.Epoch > promise.Epoch {
 			promise = e.promise

@@ -44,6 +44,7 @@ func (c *compiler) compileStores() {
 			AcceptedEpoch:   store.AcceptedEpoch,
 			FormerRegions:   formerRegions,
 			HasUnsyncedLoss: store.HasUnsyncedLoss,
+			Retirement:      chain.Retirement{Revision: store.Retirement.Revision}, // A listed store is not purged.
 			TillsRetry:      *cmp.Or(entry.TillsRetry, &c.file.TillsRetry),
 			Lanes:           compileLanes(entry.Lanes),
 		}

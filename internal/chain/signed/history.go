@@ -31,6 +31,8 @@ type Header struct {
 	// NewStoreShards has the shards of the last codes, which this edit adds. Storage indexes a store by its position in
 	// its shard, so even a store whose entry is lost needs one. A new chain omits it: every aggregator's bundle has those.
 	NewStoreShards []chain.ShardCode `json:"new_store_shards,omitempty"`
+	// ReadmittedStores has, in a merge, the stores that a restore took for retired while another branch changed them.
+	ReadmittedStores []chain.StoreCode `json:"readmitted_stores,omitempty"`
 	// RevokedSerials and RevokedTokenDigests are the revocations that this edit adds. So no descendant can undo one, and
 	// a revocation costs each gateway only a header.
 	RevokedSerials      []string `json:"revoked_serials,omitempty"`
@@ -200,8 +202,8 @@ func (h *history) listUserDigests() (digests []chain.UserRevocationDigest) {
 	return listAdditions(nil, digests)
 }
 
-// listOmittedPromises returns, for each store that a merge has added to a branch with a later restore than another
-// branch, the epoch of that restore.
+// listOmittedPromises returns, for each store that a merge has added to, or readmitted in, a branch with a later
+// restore than another branch, the epoch of that restore.
 func (h *history) listOmittedPromises() map[chain.StoreCode]uint64 {
 	promises := map[chain.StoreCode]uint64{}
 	for _, header := range h.headers {
@@ -212,6 +214,9 @@ func (h *history) listOmittedPromises() map[chain.StoreCode]uint64 {
 				continue
 			}
 			for code := chain.StoreCode(parent.StoreCount); int(code) < header.StoreCount; code++ {
+				promises[code] = max(promises[code], parent.MinEpoch)
+			}
+			for _, code := range header.ReadmittedStores {
 				promises[code] = max(promises[code], parent.MinEpoch)
 			}
 		}

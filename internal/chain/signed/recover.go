@@ -16,6 +16,8 @@ type Merge struct {
 	Catalog *chain.Catalog
 	// Conflicts describes each code to which a fork has given another meaning than the base.
 	Conflicts []string
+	// ContestedSettings names the settings that differ between two branches, either of which may have changed them.
+	ContestedSettings []string
 	// IsCentralMissing means that no holder had the central sections of some merged head.
 	IsCentralMissing bool
 
@@ -23,11 +25,15 @@ type Merge struct {
 	branches []*Snapshot
 	// union has all their headers, and so can have several heads.
 	union *Snapshot
+	// closureSource is the branch whose regions the merged closure rules refer to.
+	closureSource *Snapshot
+	// readmitted is the result's Header.ReadmittedStores.
+	readmitted []chain.StoreCode
 }
 
 // MergeSnapshots joins others with base, and merges those that have forked from it. Every code of base keeps its
 // meaning, as does every other code that base has not allocated. Revocations are the union, each store has its last
-// entry, the settings are the last that changed, and no branch's aggregators or moves are undone.
+// entry, each setting is from the branch that changed it, and no branch's aggregators or moves are undone.
 func MergeSnapshots(base *Snapshot, others ...*Snapshot) (*Merge, error) {
 	branches, err := joinBranches(append([]*Snapshot{base}, others...))
 	if err != nil {
@@ -42,12 +48,16 @@ func MergeSnapshots(base *Snapshot, others ...*Snapshot) (*Merge, error) {
 		return compareHeaders(a.history.findLastChange(getSharedHash), b.history.findLastChange(getSharedHash))
 	})
 	m := &Merge{branches: branches, union: buildUnion(branches)}
+	m.mergeSettings()
 	m.Catalog = m.union.BuildSections()
 	catalog := m.Catalog
 	catalog.Regions = baseCatalog.Regions
 	catalog.Departments, catalog.Products = baseCatalog.Departments, baseCatalog.Products
 	catalog.AnalystTokens, catalog.StoreGroups = baseCatalog.AnalystTokens, baseCatalog.StoreGroups
 	catalog.UserSections = baseCatalog.UserSections
+	for index, token := range catalog.AnalystTokens { // A fork can have revoked one, and reused its name.
+		catalog.AnalystTokens[index].Revoked = token.Revoked || slices.Contains(catalog.RevokedTokenDigests, token.Digest)
+	}
 	for _, branch := range branches {
 		m.mergeSections(branch.BuildSections())
 		m.IsCentralMissing = m.IsCentralMissing || !branch.HasCentral()
@@ -56,9 +66,14 @@ func MergeSnapshots(base *Snapshot, others ...*Snapshot) (*Merge, error) {
 	m.mergePlacement(base)
 	catalog.ClosureRules = slices.Clone(catalog.ClosureRules)
 	for index, rule := range catalog.ClosureRules {
-		catalog.ClosureRules[index].Regions = m.translateRegions(m.union, rule.Regions...)
+		catalog.ClosureRules[index].Regions = m.translateRegions(m.closureSource, rule.Regions...)
 	}
-	return m, m.mergeStores(base, baseCatalog.Stores)
+	if err := m.mergeStores(base, baseCatalog.Stores); err != nil {
+		return nil, err
+	}
+	m.mergeCentral(base)
+	m.mergeRetirements()
+	return m, nil
 }
 
 // Recover signs the merged catalog as the first header of a new generation, whose parents are all the merged heads.
@@ -67,7 +82,7 @@ func (m *Merge) Recover(key crypto.Signer) (*Snapshot, error) {
 	for _, branch := range m.branches {
 		generation = max(generation, branch.Head().Generation+1)
 	}
-	return signChild(m.union, m.Catalog, generation, key)
+	return signChild(m.union, m.Catalog, Header{Generation: generation, ReadmittedStores: m.readmitted}, key)
 }
 
 // joinBranches returns one snapshot for each head that no other contains, with the objects of its ancestors. The first
@@ -140,7 +155,8 @@ func (m *Merge) mergeSections(other *chain.Catalog) {
 	for _, token := range other.AnalystTokens {
 		hasDigest := func(listed chain.AnalystToken) bool { return listed.Digest == token.Digest }
 		if !slices.ContainsFunc(catalog.AnalystTokens, hasDigest) {
-			token.Revoked = token.Revoked || catalog.FindToken(token.Name) != nil
+			token.Revoked = token.Revoked || slices.Contains(catalog.RevokedTokenDigests, token.Digest) ||
+				catalog.FindToken(token.Name) != nil
 			catalog.AnalystTokens = append(catalog.AnalystTokens, token)
 		}
 	}

@@ -24,9 +24,9 @@ const (
 // with IsMissing stays missing. Equal arguments give equal bytes.
 func Sign(parent *Snapshot, next *chain.Catalog, key crypto.Signer) (*Snapshot, error) {
 	if parent == nil {
-		return signChild(newEmptySnapshot(), next, 1, key)
+		return signChild(newEmptySnapshot(), next, Header{Generation: 1}, key)
 	}
-	child, err := signChild(parent, next, parent.Head().Generation, key)
+	child, err := signChild(parent, next, Header{Generation: parent.Head().Generation}, key)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +59,8 @@ func newEmptySnapshot() *Snapshot {
 }
 
 // signChild takes a base whose history may have several tips, or none. It raises the revision above those of base.
-func signChild(base *Snapshot, next *chain.Catalog, generation uint64, key crypto.Signer) (*Snapshot, error) {
+// Of template, it uses the fields that next does not determine.
+func signChild(base *Snapshot, next *chain.Catalog, template Header, key crypto.Signer) (*Snapshot, error) {
 	next = next.Clone()
 	if err := next.UpgradeFormat(); err != nil {
 		return nil, err
@@ -69,9 +70,9 @@ func signChild(base *Snapshot, next *chain.Catalog, generation uint64, key crypt
 	}
 	child := splitSections(base, next)
 	header := &decodedHeader{Header: Header{
-		ChainID: next.ChainID, Revision: next.Revision, Generation: generation, Parents: base.history.listTips(),
+		ChainID: next.ChainID, Revision: next.Revision, Generation: template.Generation, Parents: base.history.listTips(),
 		Shared: child.shared.hash, Placement: child.placement.hash, Central: child.central.hash,
-		StoreCount: len(next.Stores), MinEpoch: next.MinEpoch,
+		StoreCount: len(next.Stores), MinEpoch: next.MinEpoch, ReadmittedStores: template.ReadmittedStores,
 	}}
 	previousStoreCount := 0
 	for _, ancestor := range base.history.headers {

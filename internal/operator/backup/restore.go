@@ -15,7 +15,6 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -50,7 +49,7 @@ func (b *Backup) ComputeMinEpoch(catalog *chain.Catalog, now time.Time) (uint64,
 func (b *Backup) Restore(
 	bundle *bundle.Bundle, options RestoreOptions, dataDirectory string,
 ) (stores []chain.StoreCode, err error) {
-	catalog, isRetired := options.Catalog, b.listRetiredStores(options.Catalog)
+	catalog := options.Catalog
 	if err := b.checkCatalog(bundle, options.Content); err != nil {
 		return nil, err
 	}
@@ -63,8 +62,8 @@ func (b *Backup) Restore(
 	if err != nil {
 		return nil, err
 	}
-	raiseEpoch := func(storeID string, epoch uint64) uint64 {
-		if isRetired[pki.Node{ID: storeID}] {
+	raiseEpoch := func(store *chain.Store, epoch uint64) uint64 {
+		if b.isRetired(store) {
 			return epoch
 		}
 		return max(epoch+crdt.RestoreMargin, minEpoch)
@@ -95,7 +94,7 @@ func (b *Backup) Restore(
 	if err == nil {
 		// An aggregator of an earlier release ignores the promise, and answers from the summary alone.
 		err = storage.EditImageSummaries(incompletePath, func(code chain.StoreCode, summary *wire.Summary) *wire.Summary {
-			if store := &catalog.Stores[code]; !isRetired[pki.Node{ID: store.ID}] {
+			if store := &catalog.Stores[code]; !b.isRetired(store) {
 				return clearing.AddRestoreGap(summary, store)
 			}
 			return summary
@@ -116,14 +115,12 @@ func (b *Backup) Restore(
 	return stores, errors.Join(directory.Rename(incompleteName, storageName), directory.Sync())
 }
 
-// listRetiredStores returns true for each store that can have no version after the backup, because all of
-// its certificates were revoked by then. A closed or removed store's gateway can still send late sales.
-func (b *Backup) listRetiredStores(catalog *chain.Catalog) map[pki.Node]bool {
-	var issued []pki.Identity
-	for _, certificate := range catalog.Certificates {
-		issued = append(issued, bundle.DescribeCertificate(certificate))
-	}
-	return bundle.ListRevokedNodes(issued, b.Catalog.RevokedSerials)
+// isRetired reports whether store can have no version after the backup: it has been retired ever since, or has never
+// traded. A closed or removed store's gateway can still send late sales, and revoked certificates prove nothing, since
+// the record of a later one may be lost.
+func (b *Backup) isRetired(store *chain.Store) bool {
+	saved := b.Catalog.GetStore(store.Code)
+	return store.Retirement.IsPurged || store.IsRetired() && saved != nil && saved.Retirement == store.Retirement
 }
 
 // checkCatalog requires that catalog descends from the backup's and the bundle's, and has the bundle's aggregator.
@@ -145,7 +142,7 @@ func (b *Backup) checkCatalog(bundle *bundle.Bundle, content catalogfile.Content
 
 // prepareStorage checks the copy at path against the manifest, and adds the promises and conflicts of stores.
 func (b *Backup) prepareStorage(
-	path string, catalog *chain.Catalog, stores []chain.StoreCode, raiseEpoch func(storeID string, epoch uint64) uint64,
+	path string, catalog *chain.Catalog, stores []chain.StoreCode, raiseEpoch func(*chain.Store, uint64) uint64,
 ) (err error) {
 	db, err := storage.Open(path, storage.Options{Catalog: catalog, DisableWorkers: true})
 	if err != nil {
@@ -167,7 +164,7 @@ func (b *Backup) prepareStorage(
 		// The backup has a promise if the store was still unavailable after an earlier restore.
 		record, entry := db.GetRecord(store), &catalog.Stores[store]
 		promise := crdt.Promise{Epoch: max(record.Summary.GetEpoch(), record.Promise.Epoch, entry.AcceptedEpoch)}
-		promise.Epoch = raiseEpoch(entry.ID, promise.Epoch)
+		promise.Epoch = raiseEpoch(entry, promise.Epoch)
 		if err := db.StagePromise(store, promise); err != nil {
 			return err
 		}

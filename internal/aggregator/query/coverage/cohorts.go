@@ -38,8 +38,7 @@ func newStatusCohorts(l *layout.Layout, shard *layout.Shard, status *Status) *st
 	return &statusCohorts{
 		listCohorts(len(status.Versions), func(yield func(int, int64) bool) {
 			for index, released := range status.ReleasedThrough {
-				isExpected := released != 0 || !isRemovedAndEmpty(l, shard.Stores[index], cell.Day(status.FirstDays[index]))
-				if isExpected && !yield(index, released) {
+				if status.isExpected(l, shard, index) && !yield(index, released) {
 					return
 				}
 			}
@@ -52,6 +51,13 @@ func newStatusCohorts(l *layout.Layout, shard *layout.Shard, status *Status) *st
 			}
 		}),
 	}
+}
+
+// isExpected is false for a removed store without sales that has sent nothing, or has been purged.
+func (s *Status) isExpected(l *layout.Layout, shard *layout.Shard, index int) bool {
+	code := shard.Stores[index]
+	return s.ReleasedThrough[index] != 0 && !l.Catalog.Stores[code].Retirement.IsPurged ||
+		!isRemovedAndEmpty(l, code, cell.Day(s.FirstDays[index]))
 }
 
 // hasSameRecordings reports whether listRecordings gives the same for both statuses.
@@ -81,10 +87,7 @@ func listRecordings(shard *layout.Shard, firstDays []int32, versions []uint64) [
 // listUnreceivedDays returns the stores of each range of days that is not yet released, had trade before the recording
 // began, or is withheld. A store that was removed before it sent anything has no such day.
 func listUnreceivedDays(l *layout.Layout, shard *layout.Shard, status *Status) (unreceived []cohort[cell.DayRange]) {
-	isExpected := func(index int) bool {
-		return status.ReleasedThrough[index] != 0 ||
-			!isRemovedAndEmpty(l, shard.Stores[index], cell.Day(status.FirstDays[index]))
-	}
+	isExpected := func(index int) bool { return status.isExpected(l, shard, index) }
 	for _, c := range status.getCohorts().released {
 		for index, stores := range shard.IterateSchedules(c.stores, c.stores) {
 			store := &l.StoreLayouts[shard.Stores[index]]

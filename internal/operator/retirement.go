@@ -1,0 +1,66 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/pki"
+)
+
+// retireStore records that store gets no further version, which a restore relies on. The caller revokes its
+// certificates in the same edit.
+func retireStore(next *chain.Catalog, store *chain.Store) {
+	store.Retirement.Revision = cmp.Or(store.Retirement.Revision, next.Revision)
+}
+
+// addCertificates lists the output directory's certificates in next, and ends the retirement of each store that has a
+// valid one.
+func (o *Operator) addCertificates(next *chain.Catalog) {
+	o.directory.AddCertificates(next)
+	var issued []pki.Identity
+	for _, certificate := range next.Certificates {
+		if !certificate.IsAggregator {
+			issued = append(issued, bundle.DescribeCertificate(certificate))
+		}
+	}
+	isRevoked := bundle.ListRevokedNodes(issued, next.RevokedSerials)
+	for code, store := range next.Stores {
+		if areAllRevoked, hasCertificate := isRevoked[pki.Node{ID: store.ID}]; hasCertificate && !areAllRevoked {
+			next.Stores[code].Retirement = chain.Retirement{}
+		}
+	}
+}
+
+// listRelistedStores returns the purged stores that next lists again. They need new certificates.
+func listRelistedStores(installed, next *chain.Catalog) (nodes []pki.Node) {
+	for code, store := range installed.Stores {
+		if store.Retirement.IsPurged && !next.Stores[code].Removed {
+			nodes = append(nodes, pki.Node{ID: store.ID})
+		}
+	}
+	return nodes
+}
+
+// markRemovedSales sets HasHistory of each removed store that has sales. Earlier releases have removed and purged
+// stores whose gateways could still send some. If the query fails, the next apply repeats it.
+func (o *Operator) markRemovedSales(ctx context.Context, next *chain.Catalog) {
+	for code, store := range next.Stores {
+		if store.Removed && !store.HasHistory && !store.Retirement.IsPurged {
+			next.Stores[code].HasHistory, _ = o.hasSales(ctx, store.ID)
+		}
+	}
+}
+
+func (o *Operator) hasSales(ctx context.Context, storeID string) (bool, error) {
+	query := client.Query{
+		From: cell.Day(0).String(), To: cell.MaxDay.String(), Filter: client.Filter{Store: []string{storeID}},
+	}
+	var result struct{ Total client.Totals }
+	err := o.callAny(ctx, http.MethodPost, queryPath, query, &result)
+	return result.Total != client.Totals{}, err
+}
