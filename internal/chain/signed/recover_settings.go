@@ -60,7 +60,8 @@ func findAncestor(fields []differingField, isAncestor func() bool) bool {
 		return isAncestor()
 	}
 	for _, value := range fields[0].listCandidates() {
-		if fields[0].candidate.Set(value); findAncestor(fields[1:], isAncestor) {
+		fields[0].candidate.Set(value)
+		if findAncestor(fields[1:], isAncestor) {
 			return true
 		}
 	}
