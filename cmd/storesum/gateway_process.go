@@ -92,6 +92,7 @@ func (p *gatewayProcess) buildUplink(node *gateway.Gateway, content catalogfile.
 		Source: node, Bundle: p.bundle, Catalog: content.Catalog, Snapshot: content.Snapshot,
 		AddressOverrides: p.options.aggregatorAddresses, Logger: p.config.Logger,
 		OnRevoked: p.renewer.HandleRevocation, OnHelloResponse: node.ObserveHelloResponse,
+		IsClockDisputed: node.IsClockDisputed,
 		GetInfo: func() *wire.GatewayInfo {
 			info := p.renewer.GetInfo()
 			if status := node.GetStatus(); len(status.Lanes) > 0 {

@@ -16,6 +16,8 @@ const (
 	maxClockLead = 2 * time.Hour
 	// minDowntime is the shortest step of the clock that counts as a time in which the gateway was not running.
 	minDowntime = time.Minute
+	// jumpRetention is how long past the saved time a jump is kept, by which commits have long marked its days.
+	jumpRetention = 24 * time.Hour
 )
 
 // ClockReader returns the wall clock, which may jump, and the time elapsed since any fixed instant, which may not.
@@ -40,15 +42,22 @@ type trustedClock struct {
 	// agreed follows elapsed time from the last observation at which an aggregator's clock agreed with the wall clock.
 	// One wrong aggregator cannot set it. It is zero before that, and with a manual clock.
 	agreed time.Time
-	// downtimes has, ascending, the intervals that now has skipped.
+	// downtimes has, ascending, the intervals that now has skipped. They extend late windows.
 	downtimes []privacy.Downtime
+	// jumps has the intervals that the wall clock has skipped ahead of now, as in a suspension. They mark days.
+	jumps []privacy.Downtime
+	// wall is the last reading of the wall clock.
+	wall time.Time
 	// restart runs from the previous process's last saved time to this one's start, however short that is. Its end is an
-	// estimate until isRestartMeasured. It is zero after a first start, or if a manual clock has not moved.
+	// estimate until isRestartMeasured, which needs a second clock: a machine can boot with the time of its last stop.
+	// It is zero after a first start, or if a manual clock has not moved.
 	restart               privacy.Downtime
 	isRestartMeasured     bool
 	elapsed, startElapsed time.Duration
 	manualStart           time.Time
 	isStarted             bool
+	// earlyDays are the wrong_clock gaps that this process has listed since now last stepped back.
+	earlyDays daySet
 }
 
 // clockReading has the trusted time, the wall clock, and the aggregators' time as far as it is known.
@@ -61,7 +70,7 @@ func (r clockReading) getEarliest() time.Time {
 }
 
 func (r clockReading) getLatest() time.Time {
-	return slices.MaxFunc([]time.Time{r.now, r.wall, r.central}, time.Time.Compare)
+	return maxTime(r.now, maxTime(r.wall, r.central))
 }
 
 func doClocksAgree(a, b time.Time) bool { return a.Sub(b).Abs() <= clockTolerance }
@@ -83,7 +92,7 @@ func (c *trustedClock) startFromSaved(saved time.Time, downtimes []privacy.Downt
 		return
 	}
 	wall, elapsed := c.reader()
-	c.elapsed, c.startElapsed = elapsed, elapsed
+	c.wall, c.elapsed, c.startElapsed = wall, elapsed, elapsed
 	if downtime := wall.Sub(saved); saved.IsZero() || downtime >= 0 && downtime <= time.Hour+clockTolerance {
 		c.stepTo(wall)
 	}
@@ -101,16 +110,40 @@ func (c *trustedClock) beginRestart(saved time.Time) {
 func (c *trustedClock) measureRestart(wall time.Time) {
 	if c.restart.Start != 0 && !c.isRestartMeasured {
 		c.restart.End = max(c.restart.End, minTime(c.now, wall.Add(c.startElapsed-c.elapsed)).Unix())
-		c.isRestartMeasured = c.now.Equal(wall)
 	}
 }
 
-// listDowntimes returns the restart and the recent forward steps, which a suspended machine makes. They may overlap.
-func (c *trustedClock) listDowntimes() []privacy.Downtime {
-	if c.restart.Start == 0 {
-		return c.downtimes
+// recordJump notes a forward step of the wall clock when it is first seen, since its confirmation can come days later.
+// runningTime has elapsed since the last reading, at any point of which the step may have been.
+func (c *trustedClock) recordJump(wall time.Time, runningTime time.Duration) {
+	previous := maxTime(c.now, c.wall)
+	if wall.Sub(previous)-runningTime >= minDowntime {
+		c.jumps = append(c.jumps, privacy.Downtime{Start: previous.Unix(), End: wall.Unix()})
 	}
-	return append(slices.Clip(c.downtimes), c.restart)
+	end := maxTime(c.now.Add(runningTime), wall).Unix() // A jump that is undone has skipped no later time.
+	for index := range c.jumps {
+		c.jumps[index].End = min(c.jumps[index].End, end)
+	}
+	c.jumps = slices.DeleteFunc(c.jumps, func(jump privacy.Downtime) bool { return jump.End < jump.Start })
+	c.wall = wall
+}
+
+// listDowntimes returns the restart and the jumps, which may overlap, up to the trusted time. saved is the last trusted
+// time on disk.
+func (c *trustedClock) listDowntimes(saved time.Time) (downtimes []privacy.Downtime) {
+	c.jumps = slices.DeleteFunc(c.jumps, func(jump privacy.Downtime) bool {
+		return jump.End < saved.Add(-jumpRetention).Unix()
+	})
+	for _, jump := range c.jumps {
+		jump.End = min(jump.End, c.now.Unix())
+		if jump.Start <= jump.End {
+			downtimes = append(downtimes, jump)
+		}
+	}
+	if c.restart.Start != 0 {
+		downtimes = append(downtimes, c.restart)
+	}
+	return downtimes
 }
 
 // discardDowntimesBefore follows the adoption of a version that another gateway released through unixTime. The tills
@@ -131,6 +164,9 @@ func (c *trustedClock) stepTo(instant time.Time) {
 	if !c.now.IsZero() && instant.Sub(c.now) >= minDowntime {
 		c.downtimes = append(c.downtimes, privacy.Downtime{Start: c.now.Unix(), End: instant.Unix()})
 	}
+	if c.now.Sub(instant) > clockTolerance {
+		c.earlyDays = nil
+	}
 	c.now = instant
 }
 
@@ -139,6 +175,7 @@ func (c *trustedClock) readTime() clockReading {
 		return clockReading{c.now, c.now, c.now}
 	}
 	wall, elapsed := c.reader()
+	c.recordJump(wall, elapsed-c.elapsed)
 	c.now = c.now.Add(elapsed - c.elapsed)
 	if !c.central.IsZero() {
 		c.central = c.central.Add(elapsed - c.elapsed)
@@ -147,13 +184,15 @@ func (c *trustedClock) readTime() clockReading {
 		c.agreed = c.agreed.Add(elapsed - c.elapsed)
 	}
 	c.elapsed = elapsed
-	if doClocksAgree(c.central, wall) {
+	isConfirmed := doClocksAgree(c.central, wall)
+	if isConfirmed {
 		c.central = time.Time{}
 		c.stepTo(wall)
 	} else if doClocksAgree(c.now, wall) {
 		c.stepTo(wall)
 	}
 	c.measureRestart(wall)
+	c.isRestartMeasured = c.isRestartMeasured || isConfirmed
 	return clockReading{c.now, wall, cmp.Or(c.central, c.now)}
 }
 
@@ -162,7 +201,7 @@ func (c *trustedClock) getStartTime() time.Time {
 	if c.reader == nil {
 		return c.manualStart
 	}
-	return slices.MaxFunc([]time.Time{c.now, c.central}, time.Time.Compare).Add(c.startElapsed - c.elapsed)
+	return maxTime(c.now, c.central).Add(c.startElapsed - c.elapsed)
 }
 
 // resetStartTime makes getStartTime return the current time, as after a restart.
@@ -191,16 +230,34 @@ func (g *Gateway) ConfirmClock(reference time.Time) (uint64, error) {
 // case a disagreement moves no clock, so one wrong aggregator can neither close days early nor stop a store's releases.
 func (g *Gateway) ObserveCentralTime(central time.Time) {
 	g.mutex.Lock()
+	isAgreed := false
 	switch reading := g.clock.readTime(); {
 	case g.clock.reader == nil:
 	case doClocksAgree(reading.wall, central):
-		g.clock.agreed = central
+		g.clock.agreed, isAgreed = central, true
 	case g.ackedVersion == 0 && reading.now.Sub(central) > clockTolerance:
 		g.clock.stepTo(central)
 	}
 	g.clock.central = central
 	g.mutex.Unlock()
+	if isAgreed {
+		g.correctClockGaps()
+	}
 	_ = g.RunDueReleases() // It logs a failure, and the schedule retries.
+}
+
+// IsClockDisputed reports whether central, an aggregator's clock, disagrees with the wall clock.
+func (g *Gateway) IsClockDisputed(central time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.clock.reader != nil && !doClocksAgree(g.clock.readTime().wall, central)
+}
+
+func maxTime(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }
 
 func minTime(a, b time.Time) time.Time {

@@ -37,7 +37,7 @@ func (e *engine) markDowntimes() {
 		return
 	}
 	days := slices.Clone(e.failedBatchDays)
-	for _, downtime := range e.clock.listDowntimes() {
+	for _, downtime := range e.clock.listDowntimes(e.savedClock) {
 		if !isCovered {
 			days.add(e.getDay(downtime.Start), e.getDay(downtime.End))
 		}

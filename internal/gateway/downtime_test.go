@@ -113,3 +113,18 @@ func TestDowntimeOfAClosureOutlastsRestartsUntilItsFirstSale(t *testing.T) {
 	s.advanceTo(6 * oneDay)
 	s.requireUnverifiedDays("1..3")
 }
+
+func TestCleanStopKeepsTheDaysOfFailedBatches(t *testing.T) {
+	s, clock := newConnectedStore(t)
+	s.disk.FailWrites(s.disk.GetWriteCount()+1, math.MaxInt)
+	if _, err := s.Ingest(encodeLines(t, newSales("lost", 1, 36*time.Hour)), false); err == nil {
+		t.Fatal("Ingest succeeded on a failing disk")
+	}
+	clock.elapsed += oneDay
+	s.disk.FailWrites(0, 0)
+	s.requireNoError(s.CheckReady())
+	s.clock.readTime()
+	s.requireNoError(s.Close())
+	s.restart(s.disk.CopyFiles())
+	s.requireUnverifiedDays("1..2")
+}

@@ -46,6 +46,8 @@ type engine struct {
 
 	// lateDays have gained transactions in closed hours since the last run.
 	lateDays daySet
+	// loggedWithholding has, during recovery, the days of logWithheldDays that no version has followed.
+	loggedWithholding daySet
 	// lastDoubts are those of the last reply to a lane. unackedOutsideDays is their Unacked as of the last commit.
 	lastDoubts         doubts
 	unackedOutsideDays daySet

@@ -77,9 +77,7 @@ func (e *engine) refreshCoverage() {
 	e.refreshPreviousHashes()
 	e.needsCheckpoint = e.needsCheckpoint || len(e.state.LateBuyers) > 0
 	e.lateDays, e.state.LateBuyers = nil, nil
-	if agreed := e.clock.agreed; !agreed.IsZero() && e.builder.releasedThrough > agreed.Add(maxClockLead).Unix() {
-		e.builder.gaps[wire.Gap_WRONG_CLOCK].add(e.getDay(agreed.Unix()), e.getDay(e.builder.releasedThrough-1))
-	}
+	e.listEarlyDays()
 	e.checkControlTotals()
 	for _, reason := range lossReasons {
 		e.builder.gaps[reason].removeAll(e.state.VerifiedDays)

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/pos"
@@ -62,6 +63,8 @@ type session struct {
 	hasClaimed bool
 	// failedBatchDays are the days on which this process failed to save a batch. For a till, that is a downtime.
 	failedBatchDays daySet
+	// disputedStartDay is the last day of the gap of an adoption under clocks that disagreed, or 0.
+	disputedStartDay cell.Day
 	// hasOwnMark and hasCopiedMark describe the file runningMarkName.
 	hasOwnMark, hasCopiedMark bool
 	// rebuildCount counts the rebuilds that damage has caused in this process, and lastDamage is the last cause.
@@ -325,25 +328,4 @@ func (g *Gateway) SetCatalog(catalog *chain.Catalog) error {
 		return errors.Join(e.listOutdatedCalendarDays(), e.refreshCaveats())
 	})
 	return err
-}
-
-// Close saves the acked version and closes the files. Later calls of other methods fail.
-func (g *Gateway) Close() error {
-	g.stateMutex.Lock()
-	defer g.stateMutex.Unlock()
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	e := g.engine
-	g.engine, g.isClosed = nil, true
-	defer g.removeRunningMark()
-	if e == nil {
-		return nil
-	}
-	if g.ackedVersion != e.savedAckedVersion {
-		e.log.Append(e.encodeProgress())
-		if err := e.log.Commit(); err != nil {
-			g.logger.Warn("the acked version was not saved; the next start asks the aggregators", "error", err)
-		}
-	}
-	return e.close()
 }

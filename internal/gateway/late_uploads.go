@@ -44,3 +44,12 @@ func (e *engine) listLateUploads() {
 		}
 	}
 }
+
+// logWithheldDays keeps days, which a batch has just listed, through a crash before the next version. Recovery cannot
+// derive them, since the log does not say which transactions were history or corrections.
+func (e *engine) logWithheldDays(days daySet) {
+	if len(days) > 0 {
+		days.coalesceRanges(maxLoggedRangeCount)
+		rejectedChanges{WithheldDays: days}.appendTo(e.log)
+	}
+}

@@ -101,6 +101,9 @@ func (s *session) decodeProgress(payload []byte) (progress, error) {
 
 func (e *engine) applyProgress(payload []byte) error {
 	decoded, err := e.decodeProgress(payload)
+	if decoded.summary.Version > e.summary.Version {
+		e.loggedWithholding = nil
+	}
 	e.savedClock, e.savedAckedVersion, e.summary = decoded.clock, decoded.ackedVersion, decoded.summary
 	return err
 }

@@ -190,6 +190,7 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 	}
 	e.clock.startFromSaved(e.savedClock, e.state.Downtimes)
 	e.builder, e.ackedVersion = newSummaryBuilder(e.summary), max(e.ackedVersion, e.savedAckedVersion)
+	e.builder.withholding.addAll(e.loggedWithholding)
 	rejectedDays := &e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS]
 	newlyLost = slices.DeleteFunc(slices.Clone(e.state.LostRanges), func(lost txlog.Range) bool {
 		return slices.ContainsFunc(known, func(r txlog.Range) bool { return r.Start <= lost.Start && lost.End <= r.End })
@@ -249,7 +250,7 @@ func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 	case kind == link.KindProgress && e.state.IsRebuilding:
 		return e.readLoggedProgress(payload)
 	case kind == link.KindRejections:
-		return e.rejected.replayChanges(payload, position < e.state.Log.End)
+		return e.replayChanges(payload, position < e.state.Log.End)
 	case position < e.state.Log.End:
 		return nil
 	case kind == link.KindLaneCursor:

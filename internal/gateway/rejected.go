@@ -48,6 +48,8 @@ type rejectedList struct {
 type rejectedChanges struct {
 	Added    []RejectedEntry `json:"added,omitempty"`
 	Resolved []int64         `json:"resolved,omitempty"`
+	// WithheldDays belongs to logWithheldDays.
+	WithheldDays daySet `json:"withheld_days,omitempty"`
 }
 
 // listDays returns the days that may lack a rejected transaction.
@@ -287,7 +289,8 @@ func (c rejectedChanges) appendTo(log *txlog.Log) bool {
 
 // replayChanges applies the payload of a KindRejections record. One that precedes the checkpoint is in the file. If
 // that is lost, only its waiting voids are recovered, since the log lacks the clearings that removed other entries.
-func (l *rejectedList) replayChanges(payload []byte, precedesCheckpoint bool) error {
+func (e *engine) replayChanges(payload []byte, precedesCheckpoint bool) error {
+	l := e.rejected
 	if precedesCheckpoint && l.hasFile {
 		return nil
 	}
@@ -301,5 +304,8 @@ func (l *rejectedList) replayChanges(payload []byte, precedesCheckpoint bool) er
 		}
 	}
 	l.removeSequences(changes.Resolved)
+	if !precedesCheckpoint {
+		e.loggedWithholding.addAll(changes.WithheldDays)
+	}
 	return nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/refusal"
@@ -36,8 +37,10 @@ func (e *engine) ingestDuringStep(group []*batch) error {
 	if e.ingestError != nil {
 		return describeWriteError(e.ingestError)
 	}
+	withheldDays := slices.Clone(e.builder.withholding)
 	err := e.ingestBatches(group)
 	if err == nil {
+		e.logWithheldDays(e.builder.withholding.subtract(withheldDays))
 		err = e.commitLog()
 	}
 	if err == nil || refusal.GetCode(err) != "" {

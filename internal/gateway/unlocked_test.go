@@ -20,7 +20,7 @@ type hookedDirectory struct {
 }
 
 func (d *hookedDirectory) Create(name string) (vfs.File, error) {
-	if hook := d.beforeCheckpoint; hook != nil && strings.HasPrefix(name, checkpointName) {
+	if hook := d.beforeCheckpoint; hook != nil && strings.Contains(name, checkpointName) {
 		d.beforeCheckpoint = nil
 		hook()
 	}
@@ -34,6 +34,7 @@ func TestTransactionsDuringReleaseSurviveEveryFailure(t *testing.T) {
 		saved := slices.Concat(newSales("closed", 30, 0), newSales("open", 12, time.Hour))
 		s.send(saved...)
 		during := append(newSales("during", 3, time.Hour), newVoid("void", "open-0", time.Hour))
+		whole := slices.Concat(saved, during)
 		var crashedFiles map[string][]byte
 		expectedGaps := ""
 		s.directory = &hookedDirectory{s.disk, func() {
@@ -46,13 +47,18 @@ func TestTransactionsDuringReleaseSurviveEveryFailure(t *testing.T) {
 			crashedFiles = s.disk.CopyAfterPowerLoss(nil)
 		}}
 		_, _ = s.SetManualClock(testStart.Add(time.Hour + 10*time.Minute)) // It fails with the injected write.
+		if crashedFiles == nil {
+			t.Fatal("the release wrote no checkpoint")
+		}
 		s.disk.FailWrites(-1, -1)
 		s.requireNoError(s.RunDueReleases())
 		for _, files := range []map[string][]byte{nil, s.disk.CopyAfterPowerLoss(nil), crashedFiles} {
 			if files != nil {
 				s.restart(files)
 			}
-			if recorded := s.getRecorded(); recorded != sumTransactions(saved) {
+			// A write can fail after the log's fsync, so a refused batch is saved either whole or not at all.
+			recorded := s.getRecorded()
+			if recorded != sumTransactions(saved) && (expectedGaps != "" || recorded != sumTransactions(whole)) {
 				t.Fatalf("write %d: recorded %+v, expected %+v", failedWrite, recorded, sumTransactions(saved))
 			}
 			if gaps := s.formatGaps(); !strings.HasPrefix(gaps, expectedGaps) {

@@ -45,6 +45,8 @@ type Config struct {
 	OnCatalog func(current, next catalogfile.Content) error
 	// OnCentralTime receives an aggregator's clock, on connection and then periodically.
 	OnCentralTime func(time.Time)
+	// IsClockDisputed reports whether an aggregator's clock disagrees with the gateway's.
+	IsClockDisputed func(time.Time) bool
 	// OnHelloResponse is called for each reply to a heartbeat, before any catalog that follows it.
 	OnHelloResponse func(isFirstOfConnection bool)
 	OnAck           func(version uint64)
@@ -81,6 +83,7 @@ type Client struct {
 	timeouts                       timeoutPolicy
 	overload                       overloadBackoff
 	failback                       failback
+	disputedClocks                 clockOffsets
 	request                        *request
 	catalogDownload, replyDownload transport.Assembler
 	// replicaIDs is HelloResponse.replica_ids of the last hello response. After a restart any aggregator supplies it
@@ -116,6 +119,8 @@ func New(config Config) *Client {
 		changed:   make(chan struct{}, 1),
 		reconnect: make(chan struct{}, 1),
 		heartbeat: time.NewTimer(heartbeatInterval),
+
+		disputedClocks: clockOffsets{},
 	}
 }
 

@@ -47,6 +47,9 @@ func (c *connection) handleHelloResponse(helloResponse *wire.HelloResponse, repl
 	if err != nil {
 		return err
 	}
+	if err := c.checkCentralTime(time.Unix(helloResponse.UnixTime, 0)); err != nil {
+		return err
+	}
 	roundTrip := time.Since(c.helloSentAt)
 	if !c.hasHelloResponse || roundTrip < c.timeouts.roundTrip {
 		c.timeouts.roundTrip = roundTrip
