@@ -27,6 +27,7 @@ type laneState struct {
 	SettledDays daySet     `json:"settled_days,omitempty"`
 	Edits       laneEdits  `json:"edits,omitzero"`
 	Judged      judgedTime `json:"judged,omitzero"`
+	Losses      laneLosses `json:"losses,omitzero"`
 	// ClearedThrough has, for each day that was cleared before its end, the time that was released by then, in Unix
 	// seconds. The lanes must report the rest of that day.
 	ClearedThrough map[cell.Day]int64 `json:"cleared_through,omitempty"`
@@ -205,6 +206,7 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 	}
 	if a.base.Epoch != 0 {
 		lanes.AdoptedEpoch, lanes.AdoptedVersion = a.base.Epoch, a.base.Version
+		lanes.Losses.Unreported = nil // The cursors of this disk may be older than those of that writer.
 		lanes.Inherited = slices.DeleteFunc(lanes.Inherited, lanes.hasAdopted)
 	}
 	lanes.MarkVersion, lanes.CoveredDays = e.getNextVersion(), nil

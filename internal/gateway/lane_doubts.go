@@ -204,6 +204,9 @@ func (e *engine) hasOutsideSource(day cell.Day) bool {
 // refreshLaneDoubts precedes each commit.
 func (e *engine) refreshLaneDoubts() error {
 	hasEdits, hasInherited := e.applyLaneEdits(), e.applyInheritedDoubts()
+	if err := e.flagLaneLosses(); err != nil {
+		return err
+	}
 	e.refreshUnackedOutsideDays()
 	if hasEdits || hasInherited {
 		return e.refreshCaveats()

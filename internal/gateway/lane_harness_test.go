@@ -18,6 +18,7 @@ type testOutbox struct {
 	lines      []simulate.Transaction
 	since      time.Duration
 	doubts     string
+	losses     []lane.Span
 	// confirmations is aligned with lines in the outbox of a relay, and otherwise empty.
 	confirmations []lane.Confirmation
 }
@@ -49,7 +50,7 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 	if report.Lane.Outbox == o.id {
 		header.First, header.IsRestart = report.Lane.NextSequence, false
 	}
-	header.Doubts = o.doubts
+	header.Doubts, header.Losses = o.doubts, o.losses
 	if len(o.confirmations) > 0 {
 		header.Confirmations, header.CopyCount = o.confirmations[header.First:], 2
 	}

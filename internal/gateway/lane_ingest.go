@@ -91,6 +91,7 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		member.isReplay = header.IsRestart || cursor.ClaimTime == 0
 		member.lane.claimTime = time.UnixMilli(cursor.ClaimTime)
 		linkedIDs, err = e.ingestBatch(member, reading)
+		e.noteReplacedOutbox(cursor, header)
 		cursor = cursor.Advance(header, len(member.lines), reading.getLatest())
 		if e.clock.reader != nil {
 			cursor = cursor.LimitClaim(reading.getLatest())

@@ -11,10 +11,15 @@ import (
 // markPossiblyLost makes gaps of days, of which another disk may have transactions. A refund among those would revise
 // any retained day of the correction window before them.
 func (e *engine) markPossiblyLost(days daySet, reason wire.Gap_Reason) error {
-	e.state.Recovery.BeginDoubt(e.isPartlyDeleted, e.findFirstRetainedDay())
 	e.builder.gaps[reason].addAll(days)
-	e.discardControlTotals(days)
 	e.discardLaneClaims()
+	return e.flagPossiblyLost(days)
+}
+
+// flagPossiblyLost is the part of markPossiblyLost that makes days unverified.
+func (e *engine) flagPossiblyLost(days daySet) error {
+	e.state.Recovery.BeginDoubt(e.isPartlyDeleted, e.findFirstRetainedDay())
+	e.discardControlTotals(days)
 	for _, lost := range days {
 		firstSaleDay := max(lost.First-cell.Day(e.getLongestWindowDays()), e.getDay(e.builder.recordingSince))
 		if e.builder.recordingSince == 0 {

@@ -1,0 +1,89 @@
+package gateway
+
+// A relay reports when it may have confirmed lines that no disk has. Those days lack that lane. The lines themselves
+// can be dated up to a correction window earlier, so each of those days needs control totals too.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/lane"
+)
+
+// laneLosses is the part of a checkpoint that follows from the lanes' losses.
+type laneLosses struct {
+	// Flagged has, by lane, the losses of its cursor whose days are flagged.
+	Flagged map[string][]lane.Span `json:"flagged,omitempty"`
+	// Unreported are losses that no relay has reported, and whose days are not flagged yet.
+	Unreported []lane.Span `json:"unreported,omitempty"`
+}
+
+// noteReplacedOutbox precedes the batch of header. A relay without a peer knows nothing of its lost outbox, and only
+// begins its claims after the end of cursor.
+func (e *engine) noteReplacedOutbox(cursor lane.Cursor, header lane.Header) {
+	through := cursor.GetThrough()
+	if header.CopyCount != 0 && !through.IsZero() && through.Before(header.Since.Truncate(time.Millisecond)) {
+		losses := &e.state.Lanes.Losses
+		hole := lane.Span{Since: through.UnixMilli(), Through: header.Since.UnixMilli()}
+		losses.Unreported, e.needsCheckpoint = lane.JoinSpans(append(losses.Unreported, hole), lane.MaxExceptCount), true
+	}
+}
+
+// flagLaneLosses flags the days of each new loss. It waits for the claim, since an adoption may show that a
+// predecessor has flagged them.
+func (e *engine) flagLaneLosses() error {
+	if !e.hasClaimed || e.builder.recordingSince == 0 {
+		return nil
+	}
+	losses := &e.state.Lanes.Losses
+	spans := losses.Unreported
+	for id, cursor := range e.state.Lanes.Cursors {
+		if len(cursor.Losses) == 0 || slices.Equal(cursor.Losses, losses.Flagged[id]) {
+			continue
+		}
+		for _, span := range cursor.Losses {
+			if !e.wasLossFlagged(span, losses.Flagged[id]) {
+				spans = append(spans, span)
+			}
+		}
+		if losses.Flagged == nil {
+			losses.Flagged = map[string][]lane.Span{}
+		}
+		losses.Flagged[id], e.needsCheckpoint = cursor.Losses, true
+	}
+	losses.Unreported = nil
+	var lostDays daySet
+	for _, span := range spans {
+		lostDays.addAll(e.listSpanDays(span))
+	}
+	lostDays.remove(0, e.getDay(e.builder.recordingSince)-1)
+	return e.flagLostDays(lostDays.intersect(daySet{{First: e.getReplayStart(), Last: cell.MaxDay}}))
+}
+
+// wasLossFlagged reports whether one of flagged contains span, or the writer of the adopted version has flagged it.
+func (e *engine) wasLossFlagged(span lane.Span, flagged []lane.Span) bool {
+	contains := func(other lane.Span) bool { return other.Since <= span.Since && span.Through <= other.Through }
+	days := e.listSpanDays(span)
+	days.remove(0, e.getDay(e.builder.recordingSince)-1)
+	return slices.ContainsFunc(flagged, contains) ||
+		time.UnixMilli(span.Through).Unix() < e.state.Lanes.Judged.Through && len(days.subtract(e.listOutsideDays())) == 0
+}
+
+// flagLostDays follows a loss of lines that a lane has confirmed on lostDays.
+func (e *engine) flagLostDays(lostDays daySet) error {
+	if len(lostDays) == 0 {
+		return nil
+	}
+	var affectedDays daySet
+	for _, lost := range lostDays {
+		first := max(lost.First-cell.Day(e.getLongestWindowDays()), e.getDay(e.builder.recordingSince))
+		affectedDays.add(first, lost.Last)
+		e.markWindowUnproven(lost.First)
+	}
+	e.markOutsideLanes(affectedDays)
+	// The ledger cannot correct a day whose raw data is deleted, so that one only needs its totals.
+	deletedDays := affectedDays.subtract(daySet{{First: e.findFirstRetainedDay(), Last: cell.MaxDay}})
+	e.state.UnverifiedDays.addAll(deletedDays)
+	return e.flagPossiblyLost(lostDays.subtract(deletedDays))
+}
