@@ -126,6 +126,10 @@ func NewBuffer(catalog *chain.Catalog, store chain.StoreCode) *Buffer {
 
 // SetCatalog installs a later revision of the catalog. It applies to pending lines too.
 func (b *Buffer) SetCatalog(catalog *chain.Catalog, store chain.StoreCode) {
+	if b.catalog != nil && (catalog.Privacy.MinShoppers > b.catalog.Privacy.MinShoppers ||
+		b.catalog.Privacy.DistinctAnonymous && !catalog.Privacy.DistinctAnonymous) {
+		b.weeklyRows = nil // Their core rows are certified only for the earlier settings.
+	}
 	b.catalog, b.store, b.calendar = catalog, catalog.GetStore(store), catalog.GetStore(store).Calendar
 }
 
@@ -225,10 +229,14 @@ func (b *Buffer) iterateEntries(yield func(*entry) bool) {
 }
 
 // resolveShopper returns the identity that counts toward k, or basket.Anonymous. A collision between a hash and
-// a complemented sequence can only lower a count.
+// a complemented sequence can only lower a count. Rows and sums keep that identity, so it ends with its setting.
 func (b *Buffer) resolveShopper(shopper basket.Shopper, sequence uint64) basket.Shopper {
-	if shopper == basket.Anonymous && sequence != 0 && b.catalog.Privacy.DistinctAnonymous {
+	const maxSequence = 1 << 36
+	switch isDistinct := b.catalog.Privacy.DistinctAnonymous; {
+	case isDistinct && shopper == basket.Anonymous && sequence != 0:
 		return basket.Shopper(^sequence)
+	case !isDistinct && ^shopper <= maxSequence:
+		return basket.Anonymous
 	}
 	return shopper
 }

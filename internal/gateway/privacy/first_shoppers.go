@@ -43,7 +43,7 @@ func (r *run) findFirstShoppers(day cell.Day, isReturn bool) *firstShoppers {
 
 func (f *firstShoppers) addRow(row foldedRow) {
 	for _, l := range row.lines {
-		f.addLine(l.shopper, l.product, l.Cents)
+		f.addLine(f.resolveShopper(l.shopper, 0), l.product, l.Cents)
 	}
 }
 

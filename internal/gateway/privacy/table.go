@@ -50,7 +50,7 @@ func newTable(b *Buffer, rows []foldedRow, released []cell.Cell) *table {
 		lines := make([]tableLine, len(row.lines))
 		for index, l := range row.lines {
 			lines[index] = tableLine{
-				row: int32(rowIndex), shopper: t.shoppers.getIndex(l.shopper), rowProduct: row.key.Product,
+				row: int32(rowIndex), shopper: t.shoppers.getIndex(t.resolveShopper(l.shopper, 0)), rowProduct: row.key.Product,
 				column: l.product, category: l.product, slot: l.slot, rowSlot: row.key.Slot, Amount: l.Amount,
 			}
 			t.lines = append(t.lines, &lines[index])
