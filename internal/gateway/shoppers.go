@@ -65,13 +65,16 @@ func (h *shopperHasher) computeHash(mac hash.Hash, id string) basket.Shopper {
 
 func (h *shopperHasher) isCurrent(shopper basket.Shopper) bool { return shopper&keyTagMask == h.keyTag }
 
-// spellingHashes has the hash of a shopper id in lower case and, if the id has capitals, that of its own spelling.
+// spellingHashes has the hash of a shopper id in lower case and, if stored records can have another one, that too.
 type spellingHashes struct{ folded, cased basket.Shopper }
 
 // hashSpellings depends only on the key, unless h has previousHashes.
 func (h *shopperHasher) hashSpellings(id string) spellingHashes {
-	shopper := h.hashShopper(id)
-	if folded := pos.FoldCase(id); folded != id && h.isCurrent(shopper) {
+	shopper, folded := h.hashShopper(id), pos.FoldCase(id)
+	if former, hasChanged := pos.FindFormerSpelling(id, folded); hasChanged && h.isCurrent(shopper) {
+		return spellingHashes{folded: h.hashShopper(folded), cased: h.hashCanonical(former)}
+	}
+	if folded != id && h.isCurrent(shopper) {
 		return spellingHashes{folded: h.hashShopper(folded), cased: shopper}
 	}
 	return spellingHashes{folded: shopper}
@@ -108,6 +111,10 @@ func (h *shopperHasher) hashShopper(id string) basket.Shopper {
 	if !isExact {
 		return unknownShopper
 	}
+	return h.hashCanonical(canonical)
+}
+
+func (h *shopperHasher) hashCanonical(canonical string) basket.Shopper {
 	return h.computeHash(h.mac, canonical)&^keyTagMask | h.keyTag
 }
 

@@ -1,4 +1,5 @@
-// Package pos parses the JSON Lines that tills send. No error that it returns contains a shopper id.
+// Package pos parses the JSON Lines that tills send. No error for a line quotes a value, since a till can put a
+// shopper id into any field.
 package pos
 
 import (
@@ -100,6 +101,9 @@ func Parse(line []byte) (Transaction, error) {
 	}
 	var timeErr error
 	transaction.Time, timeErr = ParseTime(input.time)
+	if timeErr != nil {
+		timeErr = errInvalidTime
+	}
 	if err := cmp.Or(err, input.validate(), timeErr); err != nil {
 		if kind := Type(input.kind); kind == Void || kind == Return {
 			transaction.Type = kind
@@ -115,6 +119,11 @@ func Parse(line []byte) (Transaction, error) {
 	return transaction, nil
 }
 
+const expectedTime = `expected RFC 3339 with a UTC offset under 24 hours and a year from 1971 to 2148, ` +
+	`such as "2027-01-07T14:05:09-06:00"`
+
+var errInvalidTime = errors.New(`"time" is invalid; ` + expectedTime)
+
 // ParseTime parses an RFC 3339 time, also in lower case, with a space for the T, or with no colon in the offset.
 func ParseTime(text string) (time.Time, error) {
 	normalized := strings.Replace(strings.ToUpper(text), " ", "T", 1)
@@ -126,8 +135,7 @@ func ParseTime(text string) (time.Time, error) {
 	_, offsetSeconds := instant.Zone()
 	if err != nil || max(offsetSeconds, -offsetSeconds) >= 24*60*60 || instant.Year() < minYear ||
 		instant.Year() > maxYear {
-		return time.Time{}, fmt.Errorf(`"time" is %.40q; expected RFC 3339 with a UTC offset under 24 hours and a year `+
-			`from 1971 to 2148, such as "2027-01-07T14:05:09-06:00"`, text)
+		return time.Time{}, fmt.Errorf(`"time" is %.40q; %s`, text, expectedTime)
 	}
 	return instant, nil
 }
@@ -138,7 +146,7 @@ func (l *decodedLine) validate() error {
 	case l.id == "" || len(l.id) > MaxIDBytes:
 		return fmt.Errorf(`"id" must be a string of 1 to %d bytes`, MaxIDBytes)
 	case kind != Sale && kind != Return && kind != Void:
-		return fmt.Errorf(`"type" is %.20q; expected "sale", "return" or "void"`, kind)
+		return errors.New(`"type" is invalid; expected "sale", "return" or "void"`)
 	case len(l.originalID) > MaxIDBytes:
 		return fmt.Errorf(`"original_id" is longer than %d bytes`, MaxIDBytes)
 	case len(l.shopper) > MaxShopperBytes:

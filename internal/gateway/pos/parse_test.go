@@ -54,7 +54,7 @@ func TestInvalidLineNamesTheCauseAndNotTheShopper(t *testing.T) {
 	for _, test := range []struct{ previous, next, expected string }{
 		{`"id":"a",`, ``, `"id"`},
 		{`"a"`, `"` + strings.Repeat("a", 129) + `"`, `"id"`},
-		{`"sale"`, `"refund"`, `"refund"`},
+		{`"sale"`, `"refund"`, `"type" is invalid`},
 		{`"sale"`, `"void"`, `original_id`},
 		{`"sale"`, `"return"`, `/lines/1 is negative`},
 		{`-06:00`, ``, `UTC offset`},

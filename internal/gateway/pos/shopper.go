@@ -28,8 +28,34 @@ var (
 // 0700, 700.0, 7E+02 and ="700". isExact is false if the id is a missing value, or may be a rounded or ambiguous
 // spelling of another id.
 func NormalizeShopper(id string) (canonical string, isExact bool) {
+	id = trimQuoting(id)
+	if !isNegative(id) {
+		return normalizeUnsigned(id)
+	}
+	canonical, isExact = normalizeUnsigned(id[1:])
+	return "-" + canonical, isExact
+}
+
+func trimQuoting(id string) string {
 	isQuoting := func(r rune) bool { return r == '"' || r == '\'' || unicode.IsSpace(r) }
-	id = strings.TrimFunc(strings.TrimPrefix(strings.TrimSpace(id), `="`), isQuoting)
+	return strings.TrimFunc(strings.TrimPrefix(strings.TrimSpace(id), `="`), isQuoting)
+}
+
+func isNegative(id string) bool { return len(id) > 1 && id[0] == '-' && isDigit(rune(id[1])) }
+
+// FindFormerSpelling returns the text that 0.5.0 hashed for id, if that differs from today's: it left negative numbers
+// as they were, and only lowered the case. foldedID is FoldCase(id).
+func FindFormerSpelling(id, foldedID string) (former string, hasChanged bool) {
+	isWide := func(r rune) bool { return r > unicode.MaxASCII }
+	if !isNegative(trimQuoting(id)) && !strings.ContainsFunc(id, isWide) {
+		return "", false
+	}
+	former, _ = normalizeUnsigned(trimQuoting(strings.ToLower(id)))
+	current, _ := NormalizeShopper(foldedID)
+	return former, former != current
+}
+
+func normalizeUnsigned(id string) (canonical string, isExact bool) {
 	if id == "" || !isDigit(rune(id[0])) && id[0] != '+' {
 		return id, !slices.ContainsFunc(missingValues, func(missing string) bool { return strings.EqualFold(id, missing) })
 	}
@@ -69,5 +95,7 @@ func normalizeDigits(digits string) (canonical string, isExact bool) {
 func isDigit(r rune) bool { return '0' <= r && r <= '9' }
 
 // FoldCase returns one spelling for all letter cases of id. Two people whose ids differ only in case then count as one,
-// which can only fold more.
-func FoldCase(id string) string { return strings.ToLower(id) }
+// which can only fold more. A capital can have two small forms, as sigma has.
+func FoldCase(id string) string {
+	return strings.Map(func(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }, id)
+}

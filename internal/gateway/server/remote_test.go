@@ -26,7 +26,7 @@ func TestOnlyALocalCallerGetsTheContentOfRejections(t *testing.T) {
 		`{"id":"lane4-0456","type":"sale","time":"2026-08-26T10:07:00Z",`+lines+
 			`{"id":"lane6-0002","type":"sale","time":"ann@example.com",`+lines))
 	for pattern, secrets := range map[string][]string{
-		"GET /v1/rejected":           {"lane4-0456", "10:07:00", "lane6-0002", "ann@example.com", "rejected_at"},
+		"GET /v1/rejected":           {"lane4-0456", "10:07:00", "lane6-0002", "rejected_at"},
 		"POST /v1/rejected/resubmit": {"lane4-0456", "10:07:00"},
 	} {
 		for address, isRevealed := range map[string]bool{"127.0.0.1:9": true, "192.0.2.7:9": false} {
@@ -34,6 +34,9 @@ func TestOnlyALocalCallerGetsTheContentOfRejections(t *testing.T) {
 			_, reply := s.call("admin", pattern, nil)
 			if !strings.Contains(reply, `"code":"too_old"`) {
 				t.Errorf("the reply of %s to %s lacks the code: %s", pattern, address, reply)
+			}
+			if strings.Contains(reply, "ann@example.com") {
+				t.Errorf("the reply of %s to %s has the shopper id", pattern, address)
 			}
 			for _, secret := range secrets {
 				if strings.Contains(reply, secret) != isRevealed {
