@@ -54,31 +54,6 @@ func (c ControlTotals) findDifferences(received dayTotals) (fewest map[string]in
 	return fewest
 }
 
-// maxRemoteTotalsCount is how often in one day remote callers can change the control totals of one date. Each reply
-// tells whether a guess equals the recorded total, which includes the withheld sales.
-const maxRemoteTotalsCount = 3
-
-// remoteTotalsLog counts, by date, the changes that remote callers have made to control totals on Day.
-type remoteTotalsLog struct {
-	Day    cell.Day         `json:"day"`
-	Counts map[cell.Day]int `json:"counts"`
-}
-
-func (l *remoteTotalsLog) checkLimit(today, day cell.Day) error {
-	if today <= l.Day && l.Counts[day] >= maxRemoteTotalsCount {
-		return refusal.New(refusal.Conflict, "the control totals of %s have been changed %d times today; "+
-			"send them from the store's machine, or on the next business day", day, maxRemoteTotalsCount)
-	}
-	return nil
-}
-
-func (l *remoteTotalsLog) countChange(today, day cell.Day) {
-	if today > l.Day || l.Counts == nil {
-		*l = remoteTotalsLog{today, map[cell.Day]int{}}
-	}
-	l.Counts[day]++
-}
-
 // DayClose is the result of CloseDay.
 type DayClose struct {
 	Version uint64 `json:"version"`
@@ -92,6 +67,9 @@ type DayClose struct {
 // CloseOptions says who closes a day.
 type CloseOptions struct {
 	IsCallerLocal bool
+	// ForcesRun makes a remote close run a release even if it changes nothing, as an import of closed days needs. That
+	// shows when a late sale arrives, so it is for the admin token only.
+	ForcesRun bool
 }
 
 // CloseDay is CloseDays for one day.
@@ -104,39 +82,52 @@ func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals, options CloseOpti
 // that is set replaces that field of its earlier control totals. The totals, the count of remote changes and the closes
 // are one release and one commit, so no version shows a mismatched day as complete, and no reply precedes its count.
 func (g *Gateway) CloseDays(totals map[cell.Day]ControlTotals, options CloseOptions) (map[cell.Day]DayClose, error) {
-	days, differences := slices.Sorted(maps.Keys(totals)), map[cell.Day]map[string]int64{}
+	days, results := slices.Sorted(maps.Keys(totals)), map[cell.Day]DayClose{}
 	version, err := g.updateState(func(e *engine) error {
-		if err := e.prepareCloses(days, totals, options.IsCallerLocal); err != nil {
+		comparedDays, err := e.prepareCloses(days, totals, options.IsCallerLocal)
+		isOpen := func(day cell.Day) bool { return !e.buffer.HasClosed(day) }
+		switch {
+		case err != nil:
 			return err
+		case options.IsCallerLocal:
+			err = e.runRelease(privacy.RunOptions{CloseDays: days})
+		case options.ForcesRun || len(comparedDays) > 0 || slices.ContainsFunc(days, isOpen):
+			err = e.runRemoteRelease(privacy.RunOptions{CloseDays: days}, comparedDays)
 		}
-		err := e.runRelease(privacy.RunOptions{CloseDays: days})
 		waitingVoidCounts := e.countWaitingVoids()
 		for _, day := range days {
-			differences[day] = e.findControlDifferences(day, waitingVoidCounts[day])
+			result := DayClose{HasMismatch: e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].contains(day)}
+			if comparedDays.contains(day) {
+				fields := e.findControlDifferences(day, waitingVoidCounts[day])
+				result = DayClose{HasMismatch: fields != nil, DifferingFields: slices.Sorted(maps.Keys(fields))}
+				if options.IsCallerLocal { // The differences reveal the recorded totals.
+					result.Differences = fields
+				}
+			}
+			results[day] = result
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	results := map[cell.Day]DayClose{}
-	for day, fields := range differences {
-		result := DayClose{Version: version, HasMismatch: fields != nil, DifferingFields: slices.Sorted(maps.Keys(fields))}
-		if options.IsCallerLocal { // The differences reveal the recorded totals.
-			result.Differences = fields
-		}
+	for day, result := range results {
+		result.Version = version
 		results[day] = result
 	}
 	return results, nil
 }
 
-// prepareCloses stores the sent totals of days. A refusal is not rolled back, so every check precedes the first change.
-func (e *engine) prepareCloses(days []cell.Day, sent map[cell.Day]ControlTotals, isCallerLocal bool) error {
+// prepareCloses stores the sent totals of days, and returns the days whose totals the caller may have compared now. A
+// refusal is not rolled back, so every check precedes the first change.
+func (e *engine) prepareCloses(
+	days []cell.Day, sent map[cell.Day]ControlTotals, isCallerLocal bool,
+) (comparedDays daySet, err error) {
 	now := e.clock.readTime().now
 	today, changed := e.getDay(now.Unix()), map[cell.Day]ControlTotals{}
 	for _, day := range days {
 		if _, dayEnd := e.store.Calendar.GetDayBounds(day); now.Before(dayEnd) {
-			return refusal.New(refusal.Conflict, "business day %s ends at %s, and the gateway's clock shows %s",
+			return nil, refusal.New(refusal.Conflict, "business day %s ends at %s, and the gateway's clock shows %s",
 				day, dayEnd.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 		}
 		earlier, totals := e.state.ControlTotals[day], sent[day]
@@ -147,15 +138,18 @@ func (e *engine) prepareCloses(days []cell.Day, sent map[cell.Day]ControlTotals,
 			continue
 		}
 		if err := e.state.RemoteTotals.checkLimit(today, day); err != nil && !isCallerLocal {
-			return err
+			return nil, err
 		}
 		changed[day] = totals
 	}
 	maps.Copy(e.state.ControlTotals, changed)
 	for _, day := range days {
-		if _, isChanged := changed[day]; isChanged && !isCallerLocal {
-			e.state.RemoteTotals.countChange(today, day)
+		_, isChanged := changed[day]
+		_, hasTotals := e.state.ControlTotals[day]
+		if isCallerLocal || hasTotals && e.state.RemoteTotals.countComparison(today, day, isChanged) {
+			comparedDays.add(day, day)
 		}
+		e.needsCheckpoint = e.needsCheckpoint || hasTotals
 		e.rejected.acceptControlTotals(day, sent[day])
 		if sent[day] != (ControlTotals{}) {
 			e.state.Recovery.OutdatedTotalDays.remove(day, day)
@@ -164,7 +158,7 @@ func (e *engine) prepareCloses(days []cell.Day, sent map[cell.Day]ControlTotals,
 			e.state.ExplainedDays.add(day, day)
 		}
 	}
-	return nil
+	return comparedDays, nil
 }
 
 // findControlDifferences is compareControlTotals, but totals below the adopted sales or refunds differ too.
@@ -208,7 +202,7 @@ func (e *engine) checkControlTotals() {
 		}
 	}
 	for day, totals := range e.state.ControlTotals {
-		if e.findControlDifferences(day, waitingVoidCounts[day]) != nil {
+		if e.state.RemoteTotals.keptMismatches.contains(day) || e.findControlDifferences(day, waitingVoidCounts[day]) != nil {
 			mismatched.add(day, day)
 			continue
 		}

@@ -21,7 +21,11 @@ func (g *Gateway) SettleRemotely() (uint64, error) { return g.settleStore(false)
 func (g *Gateway) settleStore(isCallerLocal bool) (uint64, error) {
 	return g.updateState(func(e *engine) error {
 		isForced := isCallerLocal || e.buffer.IsIdle(e.readRunTime().now)
-		return e.runRelease(privacy.RunOptions{IsSettle: isForced, ClosesEndedDays: !isForced})
+		options := privacy.RunOptions{IsSettle: isForced, ClosesEndedDays: !isForced}
+		if isCallerLocal {
+			return e.runRelease(options)
+		}
+		return e.runRemoteRelease(options, nil)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -53,8 +54,12 @@ func (s *server) postClose(writer http.ResponseWriter, request *http.Request) (a
 	if err := decodeOptionalJSON(writer, request, &totals); err != nil {
 		return nil, err
 	}
-	options := gateway.CloseOptions{IsCallerLocal: s.isLocal(request)}
-	return s.Gateway.CloseDay(day, totals, options)
+	return s.Gateway.CloseDay(day, totals, s.buildCloseOptions(request))
+}
+
+func (s *server) buildCloseOptions(request *http.Request) gateway.CloseOptions {
+	isAdmin := strings.TrimSuffix(httpapi.GetBearerToken(request), s.LocalSuffix) == s.AdminToken
+	return gateway.CloseOptions{IsCallerLocal: s.isLocal(request), ForcesRun: isAdmin}
 }
 
 func (s *server) postCloses(writer http.ResponseWriter, request *http.Request) (any, error) {
@@ -67,7 +72,7 @@ func (s *server) postCloses(writer http.ResponseWriter, request *http.Request) (
 	if len(body.Days) == 0 {
 		return nil, httpapi.NewInvalidError("days is empty; map each date to its control totals, or to {}")
 	}
-	results, err := s.Gateway.CloseDays(body.Days, gateway.CloseOptions{IsCallerLocal: s.isLocal(request)})
+	results, err := s.Gateway.CloseDays(body.Days, s.buildCloseOptions(request))
 	return map[string]any{"days": results}, err
 }
 

@@ -28,6 +28,10 @@ func (s *testServer) requireCall(pattern, body string) {
 	}
 }
 
+func (s *testServer) ackCurrentVersion() {
+	s.config.Gateway.SetAckedVersion(s.config.Gateway.GetSummary().Version)
+}
+
 // newTradingServer returns a gateway with released sales on a closed and an open day, 3 withheld baskets, a rejected
 // one, and then extraLines. Its caller is remote.
 func newTradingServer(t *testing.T, extraLines string) *testServer {
@@ -65,6 +69,7 @@ func (s *testServer) listRemoteReplies() (replies []string) {
 	}
 	for _, route := range slices.Sorted(slices.Values(s.listPatterns())) {
 		for _, pattern := range append([]string{route}, reads...) {
+			s.ackCurrentVersion()
 			status, reply := s.call("admin", pattern+days, strings.NewReader(bodies[pattern]))
 			if pattern == "GET /v1/catalog" {
 				reply = "" // Each test chain has a random id.
@@ -121,5 +126,7 @@ func TestRemoteCallerGetsNoCellsBeforeTheFirstClaim(t *testing.T) {
 	if err := s.config.Gateway.SaveEpoch(1, 0); err != nil {
 		t.Fatal(err)
 	}
+	requireStatus(remoteAddress, http.StatusServiceUnavailable)
+	s.ackCurrentVersion()
 	requireStatus(remoteAddress, http.StatusOK)
 }

@@ -132,7 +132,7 @@ func (s *server) guardCells(next route) route {
 		reply, err := next(writer, request)
 		if err == nil && !s.isLocal(request) && (mayDiffer || s.Gateway.MayDifferFromCentral()) {
 			return nil, refusal.New(refusal.Unavailable, "this data directory has cells that may differ from the central "+
-				"ones; until it has reached an aggregator, %s is served only to a caller on the store's machine", request.URL.Path)
+				"ones; until an aggregator acks them, %s is served only to a caller on the store's machine", request.URL.Path)
 		}
 		return reply, err
 	}
