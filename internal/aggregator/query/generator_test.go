@@ -209,6 +209,11 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 		day, slot := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough-cell.SecondsPerHour*(1+g.Int64N(12)), 0))
 		start, _ := store.Calendar.GetSlotBounds(day, slot)
 		summary.ReservedHours = []int64{start.Unix()}
+		// A gateway whose late window is longer than the catalog's keeps the reserve of an earlier day too.
+		if withheld := summary.Withholding; len(withheld) > 0 && code%2 == 1 && cell.Day(withheld[0].First) < day {
+			earlier, _ := store.Calendar.GetSlotBounds(cell.Day(withheld[0].First), slot%cell.HoursPerDay)
+			summary.ReservedHours = []int64{earlier.Unix(), start.Unix()}
+		}
 	}
 	if day := int32(g.pickDay()); g.IntN(4) == 0 {
 		summary.Caveats = []*wire.Caveat{{First: day, Last: day + pick[int32](g, 0, 9), Kind: wire.Caveat_UNVERIFIED}}

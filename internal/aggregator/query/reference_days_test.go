@@ -67,7 +67,10 @@ func (r *reference) describeDay(store *chain.Store, days storeDays, day cell.Day
 		return func(cell.Key) bool { return false }, false
 	}
 	isWithheld, released := isWithheldDay(summary, day), time.Unix(summary.ReleasedThrough, 0)
-	if !released.Before(end) && (!isWithheld || released.Sub(end) >= 7*time.Hour) {
+	hasReserve := slices.ContainsFunc(summary.ReservedHours, func(reserved int64) bool {
+		return start.Unix() <= reserved && reserved < end.Unix()
+	})
+	if !released.Before(end) && (!isWithheld || released.Sub(end) >= 7*time.Hour && !hasReserve) {
 		return func(cell.Key) bool { return !isWithheld || days.hasSales(day) }, isWithheld
 	}
 	for _, reserved := range summary.ReservedHours {

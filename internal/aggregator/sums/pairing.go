@@ -92,11 +92,16 @@ func (h *storeHistory) describeDay(day cell.Day) dayState {
 		return dayState{}
 	}
 	isWithheld := func(days *wire.DayRange) bool { return crdt.ToDayRange(days).Contains(day) }
+	isInDay := func(instant int64) bool {
+		return h.calendar.GetDayEnd(day-1) <= instant && instant < h.calendar.GetDayEnd(day)
+	}
 	state := dayState{
 		known: block.AllSlots, isComparable: !isSilent && h.store.IsTradingDay(day),
 		isOpen: slices.ContainsFunc(h.summary.Withholding, isWithheld),
 	}
-	isOverdue := h.summary.OverdueDays != nil && crdt.ToDayRange(h.summary.OverdueDays).Contains(day) && state.isOpen
+	// The gateway may have another late window than the catalog, so its own signs of an open day come first.
+	isOverdue := state.isOpen && (slices.ContainsFunc(h.summary.ReservedHours, isInDay) ||
+		h.summary.OverdueDays != nil && crdt.ToDayRange(h.summary.OverdueDays).Contains(day))
 	if day < h.unsettled.First && !isOverdue {
 		return state
 	}
@@ -105,7 +110,7 @@ func (h *storeHistory) describeDay(day cell.Day) dayState {
 		// The reserve, the day cell and the breakdown are complete only at the close. Comparing them with those of a
 		// closed day would show a fall.
 		for _, start := range h.summary.ReservedHours {
-			if h.calendar.GetDayEnd(day-1) <= start && start < end {
+			if isInDay(start) {
 				released = min(released, start)
 			}
 		}
@@ -193,10 +198,13 @@ func (h *storeHistory) listChangeDays() []cell.Day {
 		}
 	}
 	recorded := convertToDay(h.summary.GetRecordingSince())
-	for _, r := range [...]cell.DayRange{
-		h.unsettled, {First: recorded - maxZoneDays, Last: recorded + maxZoneDays},
-		crdt.ToDayRange(h.summary.GetOverdueDays()),
-	} {
+	ranges := append(make([]cell.DayRange, 0, 8), h.unsettled, crdt.ToDayRange(h.summary.GetOverdueDays()),
+		cell.DayRange{First: recorded - maxZoneDays, Last: recorded + maxZoneDays})
+	for _, start := range h.summary.GetReservedHours() {
+		reserved := convertToDay(start)
+		ranges = append(ranges, cell.DayRange{First: reserved - maxZoneDays, Last: reserved + maxZoneDays})
+	}
+	for _, r := range ranges {
 		for day := max(r.First, 0); day <= min(r.Last, h.unsettled.Last)+1; day++ {
 			days = append(days, day)
 		}

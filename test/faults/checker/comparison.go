@@ -57,13 +57,19 @@ func classifyDay(source *answer, store *catalogStore, state *storeState, day int
 	result := comparedDay{math.MaxInt, len(reasons) == 0 && hasSales && !store.hasClosure(day)}
 	releasedDay, releasedHour := store.getDayHour(state.getReleasedThrough())
 	releasedHourCount := (releasedDay-day)*24 + releasedHour // Hours are cut by local time.
-	// After its late window, which a downtime extends, a day is withheld only for privacy, and has closed.
+	// After its late window, which a downtime extends, a day without a reserve is withheld only for privacy, and has
+	// closed.
+	isReserveOfDay := func(reserved int64) bool {
+		reservedDay, _ := store.getDayHour(time.Unix(reserved, 0))
+		return reservedDay == day
+	}
 	isInLateWindow := state.getReleasedThrough().Before(store.getTime(day+1, 0, 0).Add(closeDelay)) ||
-		containsDay([]*wire.DayRange{state.summary.GetOverdueDays()}, day)
+		containsDay([]*wire.DayRange{state.summary.GetOverdueDays()}, day) ||
+		slices.ContainsFunc(state.summary.GetReservedHours(), isReserveOfDay)
 	if releasedHourCount < 24 || state.isWithholding(day) && isInLateWindow {
 		result.endRank = 2 * min(releasedHourCount, 24)
 		for _, reserved := range state.summary.GetReservedHours() {
-			if reservedDay, _ := store.getDayHour(time.Unix(reserved, 0)); reservedDay == day {
+			if isReserveOfDay(reserved) {
 				slot, _ := store.getSlot(time.Unix(reserved, 0))
 				result.endRank = min(result.endRank, getSlotRank(slot))
 			}

@@ -80,6 +80,13 @@ func (p *Plan) findBucketDays(bucket *timeBucket) (days cell.DayRange, step cell
 	if bucket == nil {
 		return cell.DayRange{First: p.First, Last: p.Last}, 1
 	}
+	if bucket.step == 0 {
+		bucket.days, bucket.step = p.computeBucketDays(bucket)
+	}
+	return bucket.days, bucket.step
+}
+
+func (p *Plan) computeBucketDays(bucket *timeBucket) (days cell.DayRange, step cell.Day) {
 	first, localTime := cell.Day(bucket.key[0]), bucket.key.getValue(p.layout.Catalog, layout.DimensionHour)
 	utcTime := bucket.key.getValue(p.layout.Catalog, layout.DimensionUTCHour)
 	days = cell.DayRange{First: first, Last: p.getPeriod(first).Last}
@@ -92,6 +99,12 @@ func (p *Plan) findBucketDays(bucket *timeBucket) (days cell.DayRange, step cell
 			startHour := calendar.GetStartHour(cell.Day(localTime / cell.SecondsPerDay))
 			day := cell.Day((localTime - int64(startHour)*cell.SecondsPerHour) / cell.SecondsPerDay)
 			days = cell.DayRange{First: min(days.First, day), Last: max(days.Last, day)}
+			// After a change of the calendar, the hours of two days can have one label.
+			for other := max(day-1, p.First); other <= min(day+1, p.Last); other++ {
+				if slices.Contains(calendar.GetHours(other).LocalStart[:], localTime) {
+					days = cell.DayRange{First: min(days.First, other), Last: max(days.Last, other)}
+				}
+			}
 		}
 	case utcTime != nullTime:
 		days = cell.DayRange{First: cell.MaxDay}

@@ -42,9 +42,10 @@ type Table struct {
 }
 
 type timeBucket struct {
-	key       timeKey
-	records   []recordAddress // By store group.
-	flagTests *flagTests      // See Table.getFlagTests.
+	key        timeKey
+	records    []recordAddress // By store group.
+	flagTests  *flagTests      // See Table.getFlagTests.
+	bucketDays                 // See Plan.findBucketDays.
 }
 
 // recordAddress holds 1 + a page index in its high 16 bits and an offset in its low 16 bits. It is 0 for no record.
@@ -96,6 +97,7 @@ func (t *Table) getBucket(key timeKey) *timeBucket {
 			bucket = &timeBucket{}
 		}
 		bucket.key, bucket.records = key, append(bucket.records[:0], make([]recordAddress, groupCount)...)
+		bucket.bucketDays = bucketDays{} // A recycled bucket has those of another query.
 		t.buckets[key], t.bucketList = bucket, append(t.bucketList, bucket)
 	}
 	return bucket
