@@ -124,7 +124,7 @@ func (b *readableBuilder) listCoveredStores() (stores []*coveredStore) {
 		firstUnendedDay, _ := store.Calendar.GetSlot(coverage.Through)
 		lastReleasedDay, _ := store.Calendar.GetSlot(coverage.Through.Add(-time.Second))
 		store.firstUnreleasedDay = lastReleasedDay + 1
-		unendedDays := cell.DayRange{First: min(firstUnendedDay, days.Last), Last: cell.MaxDay}
+		unendedDays := cell.DayRange{First: firstUnendedDay, Last: cell.MaxDay}
 		store.causes = append(store.causes, cause{kind: causeUnended, days: unendedDays, note: "Range not ended"})
 	}
 	return stores
