@@ -9,11 +9,13 @@ import (
 
 // The types of estimates. Package [model] documents their fields.
 type (
-	EstimateRequest = model.EstimateRequest
-	StockOuts       = model.StockOuts
-	StockOut        = model.StockOut
-	HourlyEstimates = model.HourlyEstimates
-	HourlyEstimate  = model.HourlyEstimate
+	EstimateRequest  = model.EstimateRequest
+	EstimateBasis    = model.EstimateBasis
+	EstimateCoverage = model.EstimateCoverage
+	StockOuts        = model.StockOuts
+	StockOut         = model.StockOut
+	HourlyEstimates  = model.HourlyEstimates
+	HourlyEstimate   = model.HourlyEstimate
 )
 
 // ListStockOuts returns the categories that have probably run out, on the one day of request.

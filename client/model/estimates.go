@@ -8,8 +8,29 @@ type EstimateRequest struct {
 	Filter Filter `json:"filter,omitzero"`
 }
 
+// EstimateBasis describes the data behind an estimate, which is one version of each store.
+type EstimateBasis struct {
+	// Status is StatusPartial if a day that was read has not ended, is left out, or lacks data.
+	Status        string           `json:"status"`
+	Coverage      EstimateCoverage `json:"coverage"`
+	ChainRevision uint64           `json:"chain_revision"`
+	// Versions holds the version of every selected, available store, by id.
+	Versions map[string]uint64 `json:"versions"`
+}
+
+// EstimateCoverage holds the ids of the stores that Coverage names for any day that an estimate has read.
+type EstimateCoverage struct {
+	Unavailable []string `json:"unavailable"`
+	Behind      []string `json:"behind"`
+	Withholding []string `json:"withholding"`
+	WithGaps    []string `json:"with_gaps"`
+	PostedLate  []string `json:"posted_late"`
+	Unverified  []string `json:"unverified"`
+}
+
 // StockOuts is the reply of POST /v1/estimates/stock-outs.
 type StockOuts struct {
+	EstimateBasis
 	Day string `json:"day"`
 	// CheckedStoreCount counts the largest of the StoreCount selected stores that have sales on Day.
 	CheckedStoreCount int `json:"checked_store_count"`
@@ -30,8 +51,7 @@ type StockOut struct {
 
 // HourlyEstimates is the reply of POST /v1/estimates/hourly-sales.
 type HourlyEstimates struct {
-	// Status is StatusPartial if a day of the range is left out, or lacks data.
-	Status string `json:"status"`
+	EstimateBasis
 	// Hours is ascending, and has only the days that have closed.
 	Hours []HourlyEstimate `json:"hours"`
 }

@@ -589,10 +589,19 @@ components:
         to: {type: string, format: date}
         range: {type: string, description: As in a query.}
         filter: {$ref: "#/components/schemas/Filter"}
+    EstimateCoverage:
+      type: object
+      description: The stores that the coverage of a query would name, for any day that the estimate has read.
+      required: [unavailable, behind, withholding, with_gaps, posted_late, unverified]
+      additionalProperties: {type: array, items: {type: string}}
     StockOuts:
       type: object
-      required: [day, checked_store_count, store_count, stock_outs]
+      required: [status, coverage, chain_revision, versions, day, checked_store_count, store_count, stock_outs]
       properties:
+        status: {type: string, enum: [complete, partial]}
+        coverage: {$ref: "#/components/schemas/EstimateCoverage"}
+        chain_revision: {type: integer}
+        versions: {type: object, additionalProperties: {type: integer}}
         day: {type: string, format: date}
         checked_store_count: {type: integer}
         store_count: {type: integer, description: The selected stores with sales on the day.}
@@ -608,9 +617,12 @@ components:
               usual_sales_cents: {type: integer, description: The mean of the same hours on the 7 days before.}
     HourlyEstimates:
       type: object
-      required: [status, hours]
+      required: [status, coverage, chain_revision, versions, hours]
       properties:
         status: {type: string, enum: [complete, partial]}
+        coverage: {$ref: "#/components/schemas/EstimateCoverage"}
+        chain_revision: {type: integer}
+        versions: {type: object, additionalProperties: {type: integer}}
         hours:
           type: array
           items:

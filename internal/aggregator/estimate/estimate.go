@@ -1,23 +1,40 @@
 // Package estimate derives figures that are probable, not certain, from the results of ordinary queries. It reads
-// nothing else, so it discloses nothing new, and no query result ever includes an estimate. See
-// docs/reference/estimates.md.
+// nothing else, so it discloses nothing new, and no query result ever includes an estimate. Every figure of a reply
+// comes from one batch, whose coverage and versions the reply states. See docs/reference/estimates.md.
 package estimate
 
 import (
+	"cmp"
+
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
-// ExecuteFunc answers a query for the caller.
-type ExecuteFunc func(*model.Query) (*model.Result, error)
+// ExecuteFunc answers a batch for the caller.
+type ExecuteFunc func([]model.Query) (*query.Batch, error)
 
-// selection is a request with its dates resolved.
-type selection struct {
-	execute ExecuteFunc
-	days    cell.DayRange
-	// stores lists those with sales on days, largest first.
-	stores []string
+// readBatch fails if any of queries does.
+func (execute ExecuteFunc) readBatch(queries ...model.Query) (*query.Batch, error) {
+	batch, err := execute(queries)
+	if err != nil {
+		return nil, err
+	}
+	return batch, cmp.Or(batch.Errors...)
+}
+
+// EstimateWorkBytes bounds the memory that an estimate needs beside batch: an index of its largest result, and the
+// reply's entries for each store.
+func EstimateWorkBytes(batch *query.Batch) int {
+	const rowBytes, storeBytes = 128, 256
+	maxRowCount := 0
+	for index, result := range batch.Results {
+		if batch.Errors[index] == nil {
+			maxRowCount = max(maxRowCount, result.RowCount)
+		}
+	}
+	return rowBytes*maxRowCount + storeBytes*(len(batch.Versions)+batch.Unavailable.Count())
 }
 
 func removeProducts(filter model.Filter) model.Filter {
@@ -25,28 +42,52 @@ func removeProducts(filter model.Filter) model.Filter {
 	return filter
 }
 
-func resolveRequest(execute ExecuteFunc, request *model.EstimateRequest, maxDayCount int) (*selection, error) {
+// resolveDays returns the dates of request, which may be a named range.
+func resolveDays(execute ExecuteFunc, request *model.EstimateRequest, maxDayCount int) (cell.DayRange, error) {
+	var days cell.DayRange
 	if request.Filter.HourOfDay != nil {
-		return nil, refusal.New(refusal.Invalid, "an estimate needs whole days; remove filter.hour_of_day")
+		return days, refusal.New(refusal.Invalid, "an estimate needs whole days; remove filter.hour_of_day")
 	}
-	result, err := execute(&model.Query{
+	batch, err := execute.readBatch(model.Query{
 		From: request.From, To: request.To, Range: request.Range, Filter: removeProducts(request.Filter),
-		GroupBy: []string{model.DimensionStore}, Columns: []string{model.MeasureSalesCents},
-		OrderBy: "-" + model.MeasureSalesCents, AllowPartial: true,
+		Columns: []string{model.MeasureSalesCents}, AllowPartial: true,
 	})
 	if err != nil {
-		return nil, err
+		return days, err
 	}
-	s := &selection{execute: execute}
-	s.days.First, _ = cell.ParseDay(result.From) // A result has valid dates.
-	s.days.Last, _ = cell.ParseDay(result.To)
-	if count := s.days.CountDays(); count > maxDayCount {
-		return nil, refusal.New(refusal.Invalid, "the range has %d days; this estimate takes at most %d", count, maxDayCount)
+	days.First, _ = cell.ParseDay(batch.Results[0].From) // A result has valid dates.
+	days.Last, _ = cell.ParseDay(batch.Results[0].To)
+	if count := days.CountDays(); count > maxDayCount {
+		return days, refusal.New(refusal.Invalid, "the range has %d days; this estimate takes at most %d", count, maxDayCount)
 	}
-	for row := range result.IterateRows() {
-		s.stores = append(s.stores, getLabel(row, model.DimensionStore))
+	return days, nil
+}
+
+// describeBasis returns the coverage and the versions of every query of batch.
+func describeBasis(batch *query.Batch) model.EstimateBasis {
+	var gapped model.StoreSet
+	for _, gap := range batch.Gaps {
+		for _, code := range gap.Stores {
+			gapped.Add(code)
+		}
 	}
-	return s, nil
+	listIDs := (&model.Result{Directory: batch.Directory}).ListStoreIDs
+	basis := model.EstimateBasis{
+		Status: model.StatusComplete, ChainRevision: batch.ChainRevision, Versions: map[string]uint64{},
+		Coverage: model.EstimateCoverage{
+			Unavailable: listIDs(batch.Unavailable), Behind: listIDs(batch.Behind), Withholding: listIDs(batch.Withholding),
+			WithGaps: listIDs(gapped), PostedLate: listIDs(batch.PostedLate), Unverified: listIDs(batch.Unverified),
+		},
+	}
+	for index, id := range listIDs(batch.Stores) {
+		basis.Versions[id] = batch.Versions[index]
+	}
+	for _, result := range batch.Results {
+		if result.Status != model.StatusComplete {
+			basis.Status = result.Status
+		}
+	}
+	return basis
 }
 
 // getLabel returns "" for null.
@@ -55,8 +96,8 @@ func getLabel(row model.Row, dimension string) string {
 	return label
 }
 
-func buildQuery(days cell.DayRange, filter model.Filter, groupBy ...string) *model.Query {
-	return &model.Query{
+func buildQuery(days cell.DayRange, filter model.Filter, groupBy ...string) model.Query {
+	return model.Query{
 		From: days.First.String(), To: days.Last.String(), Filter: filter, GroupBy: groupBy,
 		Columns: []string{model.MeasureSalesCents}, AllowPartial: true,
 	}

@@ -19,40 +19,44 @@ func EstimateHourlySales(execute ExecuteFunc, request *model.EstimateRequest) (*
 	if len(request.Filter.Category) != 1 {
 		return nil, refusal.New(refusal.Invalid, "filter.category has %d ids; expected 1", len(request.Filter.Category))
 	}
-	s, err := resolveRequest(execute, request, cell.DaysPerWeek)
+	days, err := resolveDays(execute, request, cell.DaysPerWeek)
 	if err != nil {
 		return nil, err
 	}
-	reply := &model.HourlyEstimates{Status: model.StatusComplete, Hours: []model.HourlyEstimate{}}
-	for day := s.days.First; day <= s.days.Last; day++ {
-		if err := s.appendDay(reply, cell.DayRange{First: day, Last: day}, request.Filter); err != nil {
-			return nil, err
+	// Each day has its own hourly queries, since a large chain's week has more store-hours than a result has rows.
+	const store, hour = model.DimensionStore, model.DimensionHour
+	allProducts := removeProducts(request.Filter)
+	queries := []model.Query{
+		buildQuery(days, allProducts, store), buildQuery(days, request.Filter, store, model.DimensionDay),
+	}
+	for day := days.First; day <= days.Last; day++ {
+		oneDay := cell.DayRange{First: day, Last: day}
+		queries = append(queries,
+			buildQuery(oneDay, request.Filter, store, hour), buildQuery(oneDay, allProducts, store, hour))
+	}
+	batch, err := execute.readBatch(queries...)
+	if err != nil {
+		return nil, err
+	}
+	reply := &model.HourlyEstimates{EstimateBasis: describeBasis(batch), Hours: []model.HourlyEstimate{}}
+	storeCount, daily, withheldDays := batch.Results[0].RowCount, batch.Results[1], batch.ListWithheldDays()
+	for results := range slices.Chunk(batch.Results[2:], 2) {
+		hourly, totals := results[0], results[1]
+		if totals.Coverage.HasEnded && 100*countOpenStores(withheldDays, totals.From) <= maxOpenStorePercent*storeCount {
+			reply.Hours = append(reply.Hours, prorateDay(daily, hourly, totals)...)
 		}
 	}
 	return reply, nil
 }
 
-func (s *selection) appendDay(reply *model.HourlyEstimates, day cell.DayRange, filter model.Filter) error {
-	daily, err := s.execute(buildQuery(day, filter, model.DimensionStore))
-	if err != nil {
-		return err
+// countOpenStores counts the stores that withhold date. The ranges of one store do not overlap.
+func countOpenStores(withheldDays []model.Gap, date string) (count int) {
+	for _, days := range withheldDays {
+		if days.From <= date && date <= days.To {
+			count++
+		}
 	}
-	if daily.Status != model.StatusComplete {
-		reply.Status = daily.Status
-	}
-	if !daily.Coverage.HasEnded || 100*daily.Coverage.Withholding.Count() > maxOpenStorePercent*len(s.stores) {
-		return nil
-	}
-	hourly, err := s.execute(buildQuery(day, filter, model.DimensionStore, model.DimensionHour))
-	if err != nil {
-		return err
-	}
-	totals, err := s.execute(buildQuery(day, removeProducts(filter), model.DimensionStore, model.DimensionHour))
-	if err != nil {
-		return err
-	}
-	reply.Hours = append(reply.Hours, prorateDay(daily, hourly, totals)...)
-	return nil
+	return count
 }
 
 type storeHour struct{ store, hour string }
@@ -61,11 +65,14 @@ func getStoreHour(row model.Row) storeHour {
 	return storeHour{getLabel(row, model.DimensionStore), getLabel(row, model.DimensionHour)}
 }
 
-// prorateDay takes a category's sales by store, the same by store and hour, and those of all products likewise.
+// prorateDay takes a category's sales by store and day, those of one day by store and hour, and those of all products
+// likewise.
 func prorateDay(daily, hourly, totals *model.Result) (hours []model.HourlyEstimate) {
 	remainingCents, ownCents, hasCell := map[string]int64{}, map[string]int64{}, map[storeHour]bool{}
 	for row := range daily.IterateRows() {
-		remainingCents[getLabel(row, model.DimensionStore)] = row.GetValue(model.MeasureSalesCents)
+		if getLabel(row, model.DimensionDay) == hourly.From {
+			remainingCents[getLabel(row, model.DimensionStore)] = row.GetValue(model.MeasureSalesCents)
+		}
 	}
 	for row := range hourly.IterateRows() {
 		key, cents := getStoreHour(row), row.GetValue(model.MeasureSalesCents)
@@ -89,9 +96,13 @@ func prorateDay(daily, hourly, totals *model.Result) (hours []model.HourlyEstima
 			addedCents[key.hour] += float64(remainingCents[key.store]) * getWeight(row) / max(weightSums[key.store], 1)
 		}
 	}
+	// Rounding the running sum keeps the sum of the hours exact.
+	var runningCents float64
 	for _, hour := range slices.Sorted(maps.Keys(addedCents)) {
+		roundedCents := int64(math.Round(runningCents+addedCents[hour]) - math.Round(runningCents))
+		runningCents += addedCents[hour]
 		hours = append(hours, model.HourlyEstimate{
-			Hour: hour, SalesCents: ownCents[hour], EstimatedSalesCents: ownCents[hour] + int64(math.Round(addedCents[hour])),
+			Hour: hour, SalesCents: ownCents[hour], EstimatedSalesCents: ownCents[hour] + roundedCents,
 		})
 	}
 	return hours

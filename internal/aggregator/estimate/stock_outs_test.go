@@ -26,11 +26,11 @@ func TestStockOutNeedsMoreThanChance(t *testing.T) {
 		"milk eggs,milk eggs,milk eggs,milk eggs": "[]",
 		"milk eggs tea,milk,milk,milk":            "[]", // The store is quiet, or has few identified shoppers.
 	} {
-		cells := &storeCells{current: map[string]map[string]bool{}}
+		cells := &storeCells{current: map[string]*hourCells{}}
 		for index, categories := range strings.Split(hours, ",") {
-			current := map[string]bool{}
+			current := &hourCells{basketCounts: map[string]int64{}, otherCents: 100_000}
 			for category := range strings.FieldsSeq(categories) {
-				current[category] = true
+				current.basketCounts[category] = 20
 			}
 			cells.current[fmt.Sprint("2027-01-07T", 10+index)] = current
 			cells.usual[10+index] = []usualSales{

@@ -35,6 +35,8 @@ type Batch struct {
 	Versions []uint64
 	// StoreLists is the union over the queries.
 	coverage.StoreLists
+	// ListWithheldDays dates Withholding, as model.Coverage.WithheldDays does.
+	ListWithheldDays func() []model.Gap
 	// Each query has a result or an error. A result has neither versions nor store lists.
 	Results []*model.Result
 	Errors  []error
@@ -195,6 +197,10 @@ func (r *batchRun) computeBatch(ctx context.Context, knownTag uint64) (*Batch, e
 		batch.Tag, batch.StoreLists = r.computeTag(now), r.computeCoverage(now)
 		batch.Stores, batch.Versions = r.listVersions()
 	})
+	withholding := batch.Withholding // The caller may renumber the batch's sets.
+	batch.ListWithheldDays = func() []model.Gap {
+		return r.revision.tracker.ListWithheldDays(r.listStatuses(), withholding)
+	}
 	for _, entry := range r.entries {
 		batch.Results, batch.Errors = append(batch.Results, entry.result), append(batch.Errors, entry.err)
 	}

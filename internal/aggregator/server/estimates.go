@@ -3,6 +3,7 @@ package server
 import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/estimate"
+	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/httpapi"
 )
 
@@ -29,7 +30,14 @@ func (h *handler) answerEstimate(
 	if err := e.decodeBody(&request); err != nil {
 		return "", err
 	}
-	reply, err := compute(func(query *model.Query) (*model.Result, error) { return h.executeQuery(e, query) }, &request)
+	e.request.Header.Del("If-None-Match") // The reply has no tag, and needs the results of each batch.
+	reply, err := compute(func(queries []model.Query) (*query.Batch, error) {
+		batch, err := h.executeBatch(e, queries)
+		if err != nil {
+			return nil, err
+		}
+		return batch, e.reservation.ReserveAllocation(estimate.EstimateWorkBytes(batch))
+	}, &request)
 	e.getCaller().record.Queries = []model.Query{
 		{From: request.From, To: request.To, Range: request.Range, Filter: request.Filter},
 	}
