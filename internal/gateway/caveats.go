@@ -35,6 +35,7 @@ type caveatState struct {
 	FirstUnconfirmed txlog.Position `json:"first_unconfirmed,omitempty"`
 	// UnverifiedDays are not exact until their control totals agree.
 	UnverifiedDays daySet `json:"unverified_days,omitempty"`
+	importState
 }
 
 type caveatDays struct {

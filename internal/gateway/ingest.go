@@ -38,6 +38,8 @@ type IngestReport struct {
 type batch struct {
 	lines     []pos.Line
 	isHistory bool
+	// hasDerivedIDs is set if an import has derived the ids of the lines.
+	hasDerivedIDs bool
 	// prepared is nil, or aligned with lines.
 	prepared []preparedLine
 	preparer *preparer
@@ -114,7 +116,8 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		if index < len(member.prepared) {
 			prepared = member.prepared[index]
 		}
-		saved, err := e.ingestLine(line, prepared, member.idSuffixes[line.Number], &scratch, arrived)
+		hasDerivedID := member.hasDerivedIDs || resubmitted != nil && resubmitted.HasDerivedID
+		saved, err := e.ingestLine(line, prepared, member.idSuffixes[line.Number], hasDerivedID, &scratch, arrived)
 		rejected, isRejected := errors.AsType[*Rejection](err)
 		switch {
 		case isRejected && rejected.lacksOriginal && index < len(member.lines):
@@ -122,6 +125,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			continue
 		case isRejected:
 			rejected.Line, rejected.ID = line.Number, line.ID+member.idSuffixes[line.Number]
+			rejected.hasDerivedID = hasDerivedID
 			if rejected.lacksOriginal {
 				linkedIDs = append(linkedIDs, line.OriginalID)
 			}
@@ -192,7 +196,7 @@ func (b *batch) countDuplicate(report *IngestReport, line *pos.Line) {
 // ingestLine records one line, with idSuffix after its id. It returns added, which it fills in, or else the record that
 // the line repeats. A *Rejection error changes nothing.
 func (e *engine) ingestLine(
-	line *pos.Line, prepared preparedLine, idSuffix string, added *link.Record, arrived *arrival,
+	line *pos.Line, prepared preparedLine, idSuffix string, hasDerivedID bool, added *link.Record, arrived *arrival,
 ) (*link.Record, error) {
 	line.CheckCurrency(e.catalog.Currency)
 	if line.Err != nil {
@@ -213,8 +217,12 @@ func (e *engine) ingestLine(
 	}
 	e.fillRecord(added, &transaction, prepared.lines, arrived.now)
 	added.ID, added.SuffixBytes = line.ID+idSuffix, len(idSuffix)
+	added.HasDerivedID = hasDerivedID
 	if rejected := e.checkTime(added, line.Time, arrived); rejected != nil {
 		return nil, rejected
+	}
+	if imported, err := e.findDerivedCopy(added, &transaction); imported != nil || err != nil {
+		return imported, err
 	}
 	if err := e.checkLinks(added); err != nil {
 		return nil, err

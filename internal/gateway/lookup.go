@@ -56,6 +56,8 @@ type RecordedTransaction struct {
 	// Units and AmountCents sum the lines of a sale or return, and are 0 for a void.
 	Units       int64 `json:"units"`
 	AmountCents int64 `json:"amount_cents"`
+	// HasDerivedID is set if an import has derived ID.
+	HasDerivedID bool `json:"derived_id,omitempty"`
 }
 
 // TransactionPage is the result of ListTransactions. It may be empty although more pages follow.
@@ -101,6 +103,7 @@ func describeRecord(r *link.Record) RecordedTransaction {
 	sum := r.SumLines()
 	described := RecordedTransaction{
 		ID: r.ID, Time: time.Unix(r.Time, 0).UTC(), OriginalID: r.OriginalID, Units: sum.Units, AmountCents: sum.Cents,
+		HasDerivedID: r.HasDerivedID,
 	}
 	switch r.Kind {
 	case link.KindSale:

@@ -26,6 +26,8 @@ type RejectedEntry struct {
 	HidesNoAmount bool `json:"hides_no_amount,omitempty"`
 	// IsMalformedVoid marks a malformed line whose type is "void", and which has an ID or a recorded original.
 	IsMalformedVoid bool `json:"is_malformed_void,omitempty"`
+	// HasDerivedID marks a transaction whose id an import has derived.
+	HasDerivedID bool `json:"derived_id,omitempty"`
 	// VoidedID is the original of a malformed void without an ID. Any saved void of it resolves the entry.
 	VoidedID string `json:"voided_id,omitempty"`
 	// OriginalID names a transaction whose day the entry would change. OriginalDay is that day, once a release has found

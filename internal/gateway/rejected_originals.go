@@ -14,6 +14,9 @@ import (
 // findRejectedOriginals sets the OriginalDay of each entry whose original is on this disk by now. It precedes each new
 // release, so no version has an original without that gap.
 func (e *engine) findRejectedOriginals() error {
+	if err := e.checkWaitingVoids(); err != nil {
+		return err
+	}
 	for index := range e.rejected.Entries {
 		entry := &e.rejected.Entries[index]
 		if err := e.findRevisedDays(entry); err != nil {

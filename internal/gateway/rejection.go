@@ -34,6 +34,8 @@ type Rejection struct {
 	isOfDeletedDay, lacksOriginal bool
 	// hidesNoAmount marks such a void if it would change nothing without its original.
 	hidesNoAmount bool
+	// hasDerivedID is that of the line.
+	hasDerivedID bool
 	// isMisdated marks a time outside the correction window.
 	isMisdated bool
 	// originalDay is the day of the transaction that a rejected void may mean, or 0.
@@ -78,7 +80,7 @@ func (e *engine) saveRejection(
 
 func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arrival) RejectedEntry {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
-	entry.HidesNoAmount = rejected.hidesNoAmount
+	entry.HidesNoAmount, entry.HasDerivedID = rejected.hidesNoAmount, rejected.hasDerivedID
 	entry.OriginalID = getUnknownOriginalID(line, rejected)
 	if line.Type == pos.Void && !rejected.lacksOriginal {
 		entry.ReceiptID = line.OriginalID

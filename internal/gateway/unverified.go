@@ -17,6 +17,7 @@ func (g *Gateway) MarkUnverified(days []cell.Day) (uint64, error) {
 			marked.add(day, day)
 		}
 		e.state.UnverifiedDays.addAll(marked)
+		e.state.watchRevisedDays(marked)
 		e.markOutsideLanes(marked)
 		e.needsCheckpoint = true
 		return e.refreshCaveats()
@@ -24,7 +25,7 @@ func (g *Gateway) MarkUnverified(days []cell.Day) (uint64, error) {
 }
 
 // refreshUnverifiedCaveats unmarks the verified days, whose totals each later release compares again, and returns the
-// caveat of the others.
+// caveat of the others and of the days that their imports have revised.
 func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	e.markDowntimes()
 	e.markTradedDays()
@@ -34,6 +35,8 @@ func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	if !slices.Equal(days, e.state.UnverifiedDays) {
 		e.state.UnverifiedDays, e.needsCheckpoint = days, true
 	}
+	days = slices.Clone(days)
+	days.addAll(e.listRevisedDays())
 	if len(days) == 0 {
 		return nil
 	}

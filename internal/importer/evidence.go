@@ -121,13 +121,22 @@ func (s *sender) compareEvidence(ctx context.Context, plan *importPlan) error {
 	}
 	before, after := plan.sumDays(recorded)
 	if s.TrustsFiles {
-		plan.addTrustedTotals(after, func(day cell.Day) bool { return day < s.getToday() && !s.rejectedDates[day.String()] })
+		plan.addTrustedTotals(after, func(day cell.Day) bool {
+			return day < s.getToday() && !s.rejectedDates[day.String()] && !plan.presumedDays[day]
+		})
 	}
 	if !s.isRemote {
 		s.report.Mismatches = append(s.report.Mismatches, plan.refuseDifferingDays(before, after)...)
 	}
 	days := slices.DeleteFunc(slices.Collect(maps.Keys(countPartsByDay(plan.unsent))),
 		func(day cell.Day) bool { return before[day].TransactionCount == after[day].TransactionCount })
+	for _, day := range slices.Sorted(maps.Keys(plan.presumedDays)) {
+		days = append(days, day)
+		if plan.totals[day] == nil {
+			s.report.Warnings = append(s.report.Warnings, day.String()+" has receipts that count as duplicates of a till's "+
+				"transactions with their times and amounts; only --totals verifies that day")
+		}
+	}
 	if len(days) == 0 {
 		return nil
 	}

@@ -26,6 +26,8 @@ type importPlan struct {
 	// unsent is in the order of Import.entries, with the ids that the gateway knows.
 	unsent     []*receipt.Entry
 	duplicates []*receipt.Entry
+	// presumedDays have duplicates that only resemble a till's transactions, so only the tills' totals verify them.
+	presumedDays map[cell.Day]bool
 	// getEntryDays returns the business day of each entry, by id.
 	getEntryDays func() map[string]cell.Day
 	// refused holds the entries that are not sent because their day would differ from its totals.
@@ -52,6 +54,7 @@ func (i *Import) buildPlan(set *recordedSet, skipsIDCheck bool) (*importPlan, er
 	isNew := func(e *receipt.Entry) bool {
 		return e.IsReceipt() && matches[e.ID] == nil && len(set.byID) > 0 && !skipsIDCheck
 	}
+	p.matchLiveReceipts(selectEntries(i.entries, isNew), matches)
 	similar := set.findSimilar(selectEntries(i.entries, isNew))
 	// A time in an id can have lost its seconds. A single such receipt among exact ones can also be another receipt.
 	ambiguousReceipts := selectEntries(entries, func(e *receipt.Entry) bool {

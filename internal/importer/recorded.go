@@ -22,6 +22,8 @@ type recordedReceipt struct {
 	parts []receipt.PartTotal
 	// originalIDs has the link of each part.
 	originalIDs []string
+	// isLive is set if the id is a till's own, which no mapping can give a receipt.
+	isLive bool
 	// isMatched is set once an entry of the import is known to be this receipt.
 	isMatched bool
 }
@@ -55,7 +57,7 @@ func joinParts(transactions []client.RecordedTransaction) (receipts []*recordedR
 		recorded := byID[receipt.GetBaseID(t.ID)]
 		if recorded == nil || t.Type == client.TypeSale || // Only the first part is a sale.
 			t.ID != receipt.FormatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
-			recorded = &recordedReceipt{id: t.ID, time: t.Time}
+			recorded = &recordedReceipt{id: t.ID, time: t.Time, isLive: !t.HasDerivedID}
 			byID[t.ID] = recorded
 			receipts = append(receipts, recorded)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -219,13 +220,16 @@ func (s *sender) sendBatch(ctx context.Context, plan *importPlan, batch []*recei
 			lines, lineEntries = append(lines, p.Encoded), append(lineEntries, e)
 		}
 	}
-	path, body := "/v1/transactions", bytes.Join(lines, []byte("\n"))
+	query, body := url.Values{}, bytes.Join(lines, []byte("\n"))
 	s.isHistory = s.isHistory || batch[0].Time.Before(s.status.Time.AddDate(0, 0, 1-s.Catalog.CorrectionWindowDays))
 	if s.isHistory || len(s.Store.Lanes) > 0 {
-		path += "?history=true"
+		query.Set("history", "true")
+	}
+	if slices.ContainsFunc(batch, (*receipt.Entry).IsReceipt) {
+		query.Set("derived_ids", "true")
 	}
 	var reply client.IngestReport
-	err := s.callGateway(ctx, http.MethodPost, path, body, &reply)
+	err := s.callGateway(ctx, http.MethodPost, "/v1/transactions?"+query.Encode(), body, &reply)
 	if err != nil {
 		return err
 	}

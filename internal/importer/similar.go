@@ -1,7 +1,7 @@
 package importer
 
 // A new receipt can resemble a recorded one because a mapping has changed, or by accident. Resemblance therefore only
-// rejects: it never makes a receipt a duplicate.
+// rejects, or leaves its day unverified: it never makes a receipt a proven duplicate.
 
 import (
 	"fmt"

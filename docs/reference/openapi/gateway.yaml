@@ -21,6 +21,7 @@ paths:
           in: query
           description: Accept transactions older than the correction window. Needs the admin token.
           schema: {type: boolean}
+        - {name: derived_ids, in: query, schema: {type: boolean}, description: "An import has derived the ids, so a till can post the same transactions under others."}
         - {name: lane, in: query, schema: {type: string}, description: "The sender's lane. Alone, it asks for the cursor."}
         - {name: outbox, in: query, schema: {type: string}, description: The id of the sender's outbox.}
         - {name: previous_outbox, in: query, schema: {type: string}, description: "The cursor's id, if it is another."}
@@ -84,6 +85,7 @@ paths:
                         original_id: {type: string, description: Empty for a sale or an unlinked return.}
                         units: {type: integer, description: The sum of the lines; 0 for a void.}
                         amount_cents: {type: integer, description: The sum of the lines; 0 for a void.}
+                        derived_id: {type: boolean, description: An import has derived the id.}
         default: {$ref: "#/components/responses/Error"}
   /v1/days/{date}/close:
     post:
@@ -336,6 +338,7 @@ paths:
                         possible_days: {type: array, items: {type: string, format: date}, description: "The other days that a line without a valid time may be of, also gaps."}
                         confirmed_at: {type: string, format: date-time, description: "When a relay confirmed a line that it has sent again."}
                         hides_no_amount: {type: boolean, description: "If true, neither day is a gap."}
+                        derived_id: {type: boolean, description: An import has derived the id.}
                         is_malformed_void: {type: boolean, description: "If true, control totals do not end its gap."}
                         voided_id: {type: string, description: "The original of a void without an id. Any void of it resolves the entry."}
                         original_id: {type: string, description: "A transaction whose day the entry would change."}

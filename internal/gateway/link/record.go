@@ -52,6 +52,8 @@ type Record struct {
 	IsCopy bool
 	// TargetSequence is that of the record that an undo reverses or a copy replaces, or 0.
 	TargetSequence uint64
+	// HasDerivedID marks a transaction whose id an import has derived. It is encoded as a target of 0.
+	HasDerivedID bool
 	// SuffixBytes is the length of the suffix that id got when it was resubmitted as a conflict, or 0.
 	SuffixBytes int
 	// LinksAllLines is set in a return since state version 4. Before, a line whose category the sale lacks was booked at
@@ -88,13 +90,13 @@ func selectFlag(isSet bool, flag byte) byte {
 func (r *Record) Encode(output []byte) []byte {
 	output = append(output, byte(r.Kind)|selectFlag(r.IsCopy, copyFlag)|selectFlag(r.LinksAllLines, linksAllLinesFlag)|
 		selectFlag(r.SuffixBytes > 0, renamedFlag)|selectFlag(r.IsUndo, undoFlag)|
-		selectFlag(r.TargetSequence != 0, targetFlag))
+		selectFlag(r.TargetSequence != 0 || r.HasDerivedID, targetFlag))
 	output = encoding.AppendBytes(encoding.AppendBytes(output, r.ID), r.OriginalID)
 	output = binary.LittleEndian.AppendUint64(output, r.ContentHash)
 	if r.SuffixBytes > 0 {
 		output = binary.AppendUvarint(output, uint64(r.SuffixBytes))
 	}
-	if r.TargetSequence != 0 {
+	if r.TargetSequence != 0 || r.HasDerivedID {
 		output = binary.AppendUvarint(output, r.TargetSequence)
 	}
 	output = binary.LittleEndian.AppendUint64(output, uint64(r.Shopper))
@@ -131,6 +133,7 @@ func (r *Record) Decode(position txlog.Position, payload []byte) error {
 	if flags&targetFlag != 0 {
 		r.TargetSequence = decoder.ReadUvarint()
 	}
+	r.HasDerivedID = flags&targetFlag != 0 && r.TargetSequence == 0
 	r.nextPosition = txlog.GetNextPosition(position, payload)
 	r.Shopper, r.Time = basket.Shopper(decoder.ReadUint64()), decoder.ReadVarint()
 	r.ReceivedAt = time.Unix(r.Time+decoder.ReadVarint(), 0)

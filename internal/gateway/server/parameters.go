@@ -14,7 +14,7 @@ import (
 
 // queryParameters has the query parameters of each route that accepts any.
 var queryParameters = map[string][]string{
-	transactionsPattern: append([]string{"history"}, lane.Parameters...),
+	transactionsPattern: append([]string{"history", "derived_ids"}, lane.Parameters...),
 	"GET /v1/catalog":   {"after"},
 	"GET /v1/cells":     {"from", "to", "view"},
 	"DELETE /v1/gaps":   {"from", "to"},

@@ -26,8 +26,18 @@ func (s *server) postTransactions(writer http.ResponseWriter, request *http.Requ
 	if err != nil && query.Has("history") {
 		return nil, httpapi.NewInvalidError("history is %q; expected true or false", query.Get("history"))
 	}
+	hasDerivedIDs, err := strconv.ParseBool(query.Get("derived_ids"))
+	if err != nil && query.Has("derived_ids") {
+		return nil, httpapi.NewInvalidError("derived_ids is %q; expected true or false", query.Get("derived_ids"))
+	}
+	ingest := s.Gateway.Ingest
+	if hasDerivedIDs {
+		ingest = s.Gateway.IngestDerived
+	}
 	return nil, s.admission.admitBatch(writer, request, func(writer http.ResponseWriter, body []byte) error {
-		return s.saveBatch(request.Context(), writer, body, isHistory)
+		return saveBatch(request.Context(), writer, body, func(lines []pos.Line) (gateway.IngestReport, error) {
+			return ingest(lines, isHistory)
+		})
 	})
 }
 
@@ -54,17 +64,19 @@ func (a *admission) admitBatch(
 	return save(guardClient(writer), body)
 }
 
-func (s *server) saveBatch(ctx context.Context, writer http.ResponseWriter, body []byte, isHistory bool) error {
+func saveBatch(
+	ctx context.Context, writer http.ResponseWriter, body []byte, ingest func([]pos.Line) (gateway.IngestReport, error),
+) error {
 	lines, err := pos.ParseBatch(body)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, markCopyTimeout)
 	defer cancel()
-	report, err := s.Gateway.Ingest(lines, isHistory)
+	report, err := ingest(lines)
 	for errors.Is(err, gateway.ErrMarkNotCopied) && ctx.Err() == nil {
 		time.Sleep(markPollInterval)
-		report, err = s.Gateway.Ingest(lines, isHistory)
+		report, err = ingest(lines)
 	}
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -162,6 +163,7 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state importe
 	if err != nil {
 		w.noteUnreadable(file, err)
 	} else {
+		w.omitHistory(file, &journal)
 		if err := w.saveReceipts(file, journal.Receipts, file.LegacySize > 0); err != nil {
 			return err
 		}
@@ -175,6 +177,9 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state importe
 		file.LegacySize, file.hasMore = 0, true
 	default:
 		file.Unread = period{}
+		if file.InitialEnd < 0 && err == nil {
+			file.InitialEnd, file.isChanged = file.Position.End, true
+		}
 	}
 	if file.IsFinished { // The same bytes are saved or a gap already.
 		file.Pending, file.Unreadable = period{}, period{}
@@ -184,6 +189,19 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state importe
 	file.isChanged = file.isChanged || w.roundToDays(unsaved) != w.roundToDays(wasUnsaved) ||
 		file.Scheme != before.Scheme || file.LegacySize != before.LegacySize
 	return nil
+}
+
+// omitHistory removes the receipts that the directory had at its first listing, and that are too old for a gateway. The
+// lane claims no time before that listing, so their days are exact only if an import or an earlier outbox had them.
+func (w *Watcher) omitHistory(file *watchedFile, journal *importer.Journal) {
+	count, windowStart := len(journal.Receipts), w.state.StoreTime.AddDate(0, 0, -w.Options.Catalog.CorrectionWindowDays)
+	journal.Receipts = slices.DeleteFunc(journal.Receipts, func(r importer.JournalReceipt) bool {
+		return (file.InitialEnd < 0 || r.Offset < file.InitialEnd) && r.Time.Before(windowStart)
+	})
+	if file.InitialEnd < 0 && len(journal.Receipts) < count {
+		w.Logger.Warn("a file has receipts from before the correction window, which only storesum import records",
+			"file", file.Status.Name)
+	}
 }
 
 // noteUnreadable keeps the earliest time that the file can lack. Its pending receipts can no longer be finished.

@@ -126,3 +126,14 @@ func TestLogHasNoReceiptID(t *testing.T) {
 		}
 	})
 }
+
+func TestJournalsFromBeforeTheWindowAreLeftToAnImport(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.clockLead.Store(int64(100 * oneDay))
+		f.appendText("journal", header+formatRows(1, 2))
+		f.startWatcher()
+		f.requireSaved(idleTimeout, "", true)
+		f.appendText("journal", formatRows(3)) // The till's clock can be wrong, so the gateway must reject it.
+		f.requireSaved(idleTimeout, "3:100", true)
+	})
+}

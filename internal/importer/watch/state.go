@@ -82,6 +82,8 @@ type fileRecord struct {
 	ListedAt time.Time `json:"listed_at"`
 	// LegacySize is the number of bytes whose whole receipts release 0.5.0 has saved, until they are fingerprinted.
 	LegacySize int64 `json:"legacy_size,omitzero"`
+	// InitialEnd follows the text that the file had before the lane's outbox was created, or is -1 until that is read.
+	InitialEnd int64 `json:"initial_end,omitzero"`
 	// IsFinished is set if each byte is saved or a gap, and IsRotated from a rename or a removal until then.
 	IsFinished bool `json:"is_finished,omitzero"`
 	IsRotated  bool `json:"is_rotated,omitzero"`

@@ -209,6 +209,8 @@ func (w *Watcher) addFile(id fileID, listed listedFile) {
 	file.listed.isPresent = true
 	if !w.previousListingTime.IsZero() {
 		file.ListedAt = w.state.SystemTime
+	} else if len(w.legacyAnnotations) == 0 {
+		file.InitialEnd = -1
 	}
 	w.files[id] = file
 	delete(w.obsoleteAnnotations, file.getAnnotationName())

@@ -1,0 +1,210 @@
+package gateway
+
+// An import of CSV or POSLog derives the ids of its receipts, and the till may post the same receipts under its own.
+// An id proves identity only among ids of one origin, so a till's line is also compared with the derived ones by time
+// and amounts. See journal/decisions/derived-ids.md.
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/txlog"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+const secondsPerMinute = 60
+
+// derivedDay locates the transactions with derived ids that are dated on one day.
+type derivedDay struct {
+	// First and Last are the log positions of the first and last of them.
+	First txlog.Position `json:"first"`
+	Last  txlog.Position `json:"last"`
+	// LatestTime is that of the latest, in Unix seconds. A till's later sales need no index.
+	LatestTime int64 `json:"latest_time"`
+	// index is nil until a lookup needs it.
+	index map[amountsKey][]txlog.Position
+}
+
+// amountsKey is equal for two copies of a transaction. UnixTime is a whole minute if the export has no seconds.
+type amountsKey struct {
+	Type                         pos.Type
+	UnixTime, AmountCents, Units int64
+}
+
+func getAmountsKey(r *link.Record) amountsKey {
+	described := describeRecord(r)
+	return amountsKey{described.Type, r.Time, described.AmountCents, described.Units}
+}
+
+// IngestDerived is Ingest for transactions whose ids an import has derived.
+func (g *Gateway) IngestDerived(lines []pos.Line, isHistory bool) (IngestReport, error) {
+	if isHistory {
+		if err := g.prepareHistory(lines); err != nil {
+			return IngestReport{}, err
+		}
+	}
+	own := &batch{lines: lines, isHistory: isHistory, hasDerivedIDs: true}
+	err := g.saveBatch(own)
+	return own.report, err
+}
+
+// noteDerivedID is the part of applyRecord that keeps state.DerivedDays.
+func (e *engine) noteDerivedID(r *link.Record) {
+	if !r.HasDerivedID || r.IsDerived() {
+		return
+	}
+	if e.state.DerivedDays == nil {
+		e.state.DerivedDays = map[cell.Day]derivedDay{}
+	}
+	day, position := e.getDay(r.Time), txlog.Position(r.Sequence)-1
+	noted, isNoted := e.state.DerivedDays[day]
+	if !isNoted {
+		noted.First = position
+	}
+	e.state.DerivedDays[day] = derivedDay{
+		First: min(noted.First, position), Last: max(noted.Last, position), LatestTime: max(noted.LatestTime, r.Time),
+	}
+}
+
+// loadDerivedIndex returns the index of day, or nil if it has no derived id as late as unixTime.
+func (e *engine) loadDerivedIndex(day cell.Day, unixTime int64) (map[amountsKey][]txlog.Position, error) {
+	noted, isNoted := e.state.DerivedDays[day]
+	if !isNoted || unixTime > noted.LatestTime {
+		return nil, nil
+	} else if noted.index != nil {
+		return noted.index, nil
+	}
+	noted.index = map[amountsKey][]txlog.Position{}
+	errScanEnded := errors.New("the day has no later record")
+	positions := txlog.Range{Start: max(noted.First, e.state.Log.Start), End: math.MaxInt64}
+	err := e.scanRecords(positions, func(r *link.Record) error {
+		position := txlog.Position(r.Sequence) - 1
+		if r.HasDerivedID && !r.IsDerived() && e.getDay(r.Time) == day {
+			noted.index[getAmountsKey(r)] = append(noted.index[getAmountsKey(r)], position)
+		}
+		if position >= noted.Last {
+			return errScanEnded
+		}
+		return nil
+	})
+	// A scan ends earlier if an import shares this commit.
+	if errors.Is(err, errScanEnded) || err == nil && e.log.IsLost(noted.Last) {
+		e.state.DerivedDays[day], err = noted, nil
+	}
+	return noted.index, err
+}
+
+// listDerivedCopies returns the transactions with derived ids that have the amounts and the time of key. An export can
+// have cut or rounded the seconds.
+func (e *engine) listDerivedCopies(key amountsKey) (copies []*link.Record, _ error) {
+	times, minute := []int64{key.UnixTime}, key.UnixTime-key.UnixTime%secondsPerMinute
+	if minute != key.UnixTime {
+		times = append(times, minute, minute+secondsPerMinute)
+	}
+	for _, key.UnixTime = range times {
+		index, err := e.loadDerivedIndex(e.getDay(key.UnixTime), key.UnixTime)
+		if err != nil {
+			return nil, err
+		}
+		for _, position := range index[key] {
+			if position < e.state.Log.Start {
+				continue
+			}
+			found, err := e.readRecord(position)
+			if err != nil {
+				return nil, err
+			}
+			copies = append(copies, found)
+		}
+	}
+	return copies, nil
+}
+
+// findDerivedCopy returns the imported transaction that added, a till's sale or return, repeats. That needs the same
+// shopper and lines, or totals that agree without it. Any other with its time and amounts makes it a conflict.
+func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transaction) (*link.Record, error) {
+	if len(e.state.DerivedDays) == 0 || added.HasDerivedID || added.SuffixBytes > 0 || added.Kind == link.KindVoid {
+		return nil, nil
+	}
+	copies, err := e.listDerivedCopies(getAmountsKey(added))
+	if len(copies) == 0 {
+		return nil, err
+	}
+	for _, other := range copies {
+		if other.Shopper != basket.Anonymous && e.shoppers.hasSameContent(other, *transaction) {
+			return other, nil
+		}
+	}
+	// VerifiedDays is that of the last release.
+	if e.state.VerifiedDays.contains(added.Day) &&
+		e.compareControlTotals(added.Day, e.countWaitingVoids()[added.Day]) == nil {
+		return copies[0], nil
+	}
+	rejected := newRejection(CodeConflict, "an import has recorded a transaction with this time and these amounts under "+
+		"another id; if it is this one, send the day's control totals, and otherwise resubmit this one with id_suffix")
+	if added.Kind == link.KindSale { // The import confirms its date, so the day of its arrival is no gap.
+		rejected.originalDay = added.Day
+	}
+	return nil, rejected
+}
+
+// checkWaitingVoids precedes each release. It removes each till's waiting void that an import has recorded too.
+func (e *engine) checkWaitingVoids() error {
+	defer e.pruneDerivedDays()
+	var sequences []int64
+	for index := 0; index < len(e.rejected.Entries) && len(e.state.DerivedDays) > 0; index++ {
+		entry := &e.rejected.Entries[index]
+		if !entry.isWaitingVoid() || entry.HasDerivedID {
+			continue
+		}
+		isImported, err := e.checkWaitingVoid(entry)
+		if err != nil {
+			return err
+		} else if isImported {
+			sequences, e.rejected.needsSnapshot = append(sequences, entry.Sequence), true
+		}
+	}
+	e.rejected.removeSequences(sequences)
+	return nil
+}
+
+// checkWaitingVoid reports whether an import has a void at the time of entry, and the tills' count has no other. If
+// not, it makes gaps of the days on which the original can be recorded under a derived id.
+func (e *engine) checkWaitingVoid(entry *RejectedEntry) (isImported bool, _ error) {
+	voidTime := entry.Transaction.Time
+	copies, err := e.listDerivedCopies(amountsKey{Type: pos.Void, UnixTime: voidTime.Unix()})
+	if err != nil {
+		return false, err
+	}
+	voidDay := e.getDay(voidTime.Unix())
+	if count := e.state.ControlTotals[voidDay].TransactionCount; len(copies) > 0 && count != nil &&
+		*count == e.state.Received[voidDay].TransactionCount {
+		return true, nil
+	}
+	first := e.getDay(voidTime.Add(-time.Duration(e.catalog.CorrectionWindowDays) * 24 * time.Hour).Unix())
+	for _, day := range slices.Sorted(maps.Keys(e.state.DerivedDays)) {
+		if day >= first && day <= voidDay && !slices.Contains(entry.RevisedDays, day) &&
+			!e.builder.gaps[wire.Gap_CLEARED].contains(day) {
+			entry.RevisedDays, entry.HidesNoAmount, e.rejected.needsSnapshot = append(entry.RevisedDays, day), false, true
+		}
+	}
+	return false, nil
+}
+
+// pruneDerivedDays forgets the days whose records are deleted, and the indexes, which only a backlog needs.
+func (e *engine) pruneDerivedDays() {
+	for day, noted := range e.state.DerivedDays {
+		noted.index = nil
+		e.state.DerivedDays[day] = noted
+		if noted.Last < e.state.Log.Start {
+			delete(e.state.DerivedDays, day)
+		}
+	}
+}
