@@ -5,11 +5,63 @@ package gateway
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
 )
+
+const (
+	// maxComparedConflictCount bounds the conflicts that count for one id. A till with a constant id makes many.
+	maxComparedConflictCount = 16
+	// maxRemovedConflictIDCount bounds rejectedList.RemovedConflicts.
+	maxRemovedConflictIDCount = 1 << 16
+)
+
+// removedConflicts has the Unix times of the first conflicts of one id, and that of their last rejection.
+type removedConflicts struct {
+	Times      []int64 `json:"times"`
+	RejectedAt int64   `json:"rejected_at"`
+}
+
+func (e *RejectedEntry) isVoidableConflict() bool {
+	return e.Code == CodeConflict && e.Transaction != nil && e.Transaction.Type != pos.Void
+}
+
+func (l *rejectedList) addRemovedConflict(entry *RejectedEntry) {
+	if !entry.isVoidableConflict() || len(l.RemovedConflicts) >= maxRemovedConflictIDCount {
+		return
+	}
+	removed, unixTime := l.RemovedConflicts[link.HashID(entry.ID)], entry.Transaction.Time.Unix()
+	if len(removed.Times) < maxComparedConflictCount && !slices.Contains(removed.Times, unixTime) {
+		removed.Times = append(removed.Times, unixTime)
+	}
+	removed.RejectedAt = max(removed.RejectedAt, entry.RejectedAt.Unix())
+	l.RemovedConflicts[link.HashID(entry.ID)] = removed
+}
+
+// forgetRemovedConflicts forgets the conflicts whose id's first owner is deleted, as is a transaction that arrived
+// after them. deletedThrough is checkpointState.DeletedThrough.
+func (l *rejectedList) forgetRemovedConflicts(deletedThrough int64) {
+	previousCount := len(l.RemovedConflicts)
+	maps.DeleteFunc(l.RemovedConflicts, func(_ uint64, removed removedConflicts) bool {
+		return removed.RejectedAt+int64(maxFutureTime/time.Second) < deletedThrough
+	})
+	l.needsSnapshot = l.needsSnapshot || len(l.RemovedConflicts) < previousCount
+}
+
+// listConflictTimes returns the Unix times of the conflicts of id, listed or removed.
+func (l *rejectedList) listConflictTimes(id string) []int64 {
+	times, sequences := slices.Clone(l.RemovedConflicts[link.HashID(id)].Times), l.sequencesByID[id]
+	for _, sequence := range sequences[max(len(sequences)-maxComparedConflictCount, 0):] {
+		if entry := l.getEntry(sequence); entry.isVoidableConflict() {
+			times = append(times, entry.Transaction.Time.Unix())
+		}
+	}
+	return times
+}
 
 // findRenamed returns the record that saved transaction under its id with a suffix, or nil.
 func (e *engine) findRenamed(transaction *pos.Transaction) (*link.Record, error) {
@@ -24,18 +76,14 @@ func (e *engine) findRenamed(transaction *pos.Transaction) (*link.Record, error)
 // checkSharedOriginalID rejects void if it probably means a conflict, saved or not. A resubmission with a suffix saves
 // it under the id of that conflict, once that is saved.
 func (e *engine) checkSharedOriginalID(void *link.Record) error {
-	const comparedCount = 16 // A till with one constant id fills the list with its conflicts.
 	originals, err := e.links.ListOriginals(void.OriginalID)
 	if err != nil {
 		return err
 	}
 	latest := link.SelectOriginal(originals, void.Time)
-	sequences := e.rejected.sequencesByID[void.OriginalID]
-	for _, sequence := range sequences[max(len(sequences)-comparedCount, 0):] {
-		if entry := e.rejected.getEntry(sequence); entry.Code == CodeConflict && entry.Transaction.Type != pos.Void {
-			if unixTime := entry.Transaction.Time.Unix(); unixTime <= void.Time && (latest == nil || unixTime > latest.Time) {
-				latest = &link.Record{Time: unixTime}
-			}
+	for _, unixTime := range e.rejected.listConflictTimes(void.OriginalID) {
+		if unixTime <= void.Time && (latest == nil || unixTime > latest.Time) {
+			latest = &link.Record{Time: unixTime}
 		}
 	}
 	switch {
@@ -46,7 +94,7 @@ func (e *engine) checkSharedOriginalID(void *link.Record) error {
 		return nil
 	}
 	rejected := newRejection(CodeConflict, "original_id %q of the void belongs to several transactions; "+
-		"resubmit it with id_suffix to void the latest one before it", void.OriginalID)
+		"resubmit both with id_suffix to void the latest one before it, or send a return instead", void.OriginalID)
 	rejected.originalDay = e.getDay(latest.Time)
 	return rejected
 }

@@ -94,6 +94,7 @@ type summaryBuilder struct {
 	recordedThrough   int64
 	recordingSince    int64
 	revisableSince    cell.Day
+	closedDay         cell.Day
 	adoptedConflict   *wire.Conflict
 	overdueDays       *wire.DayRange
 	withholding       daySet
@@ -110,7 +111,7 @@ func newSummaryBuilder(summary *wire.Summary) summaryBuilder {
 		releasedThrough: summary.ReleasedThrough, recordedThrough: summary.RecordedThrough,
 		recordingSince: summary.RecordingSince, adoptedConflict: summary.AdoptedConflict, overdueDays: summary.OverdueDays,
 		hasPendingReturns: summary.HasPendingReturns, postedLate: summary.PostedLate, reservedHours: summary.ReservedHours,
-		caveats: summary.Caveats, revisableSince: cell.Day(summary.RevisableSince),
+		caveats: summary.Caveats, revisableSince: cell.Day(summary.RevisableSince), closedDay: cell.Day(summary.ClosedDay),
 	}
 	d.addWithholding(summary.Withholding)
 	d.addGaps(summary.Gaps)
@@ -169,6 +170,7 @@ func (e *engine) buildSummary() *wire.Summary {
 		ReservedHours:     e.builder.reservedHours,
 		Caveats:           e.builder.caveats,
 		RevisableSince:    int32(e.builder.revisableSince),
+		ClosedDay:         int32(e.builder.closedDay),
 		LongerWindowDays:  int32(e.state.LongerWindowDays),
 		LongerWindowEnd:   e.state.LongerWindowEnd,
 	}

@@ -78,6 +78,10 @@ func (e *engine) refreshCoverage() {
 	e.needsCheckpoint = e.needsCheckpoint || len(e.state.LateBuyers) > 0
 	e.lateDays, e.state.LateBuyers = nil, nil
 	e.listEarlyDays()
+	e.builder.closedDay = 0
+	if closed := e.store.Closed; closed != nil && e.getDay(e.state.LatestTime) <= *closed {
+		e.builder.closedDay = *closed
+	}
 	e.checkControlTotals()
 	for _, reason := range lossReasons {
 		e.builder.gaps[reason].removeAll(e.state.VerifiedDays)
@@ -223,6 +227,9 @@ func (g *Gateway) ReportSecondGateway(conflict *wire.Conflict) error {
 // gaps into cleared ones, and removes their rejected transactions.
 func (g *Gateway) ClearGaps(first, last cell.Day) (uint64, error) {
 	return g.updateState(func(e *engine) error {
+		if err := e.listOriginalsOfRejections(); err != nil {
+			return err
+		}
 		days := cell.DayRange{First: first, Last: last}
 		e.clearGaps(days)
 		e.rejected.clearDays(days)
@@ -235,6 +242,9 @@ func (g *Gateway) ClearGaps(first, last cell.Day) (uint64, error) {
 // until the next run, so that the new version does not show whether a late sale has arrived since the last one.
 func (g *Gateway) ClearListedGaps(days *wire.DayRange) error {
 	_, err := g.updateState(func(e *engine) error {
+		if err := e.listOriginalsOfRejections(); err != nil {
+			return err
+		}
 		for _, cleared := range e.clearGaps(crdt.ToDayRange(days)) {
 			e.rejected.clearDays(cleared)
 			e.builder.withholding.add(cleared.First, cleared.Last)

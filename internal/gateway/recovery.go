@@ -201,13 +201,15 @@ func (e *engine) addWaitingGaps() {
 }
 
 // hasEvidence reports whether the control totals of day agree with this disk's own transactions. Without totals, the
-// lanes' cursors are evidence. So is the chain file's closure, for a day with no transaction and no gap.
+// lanes' cursors are evidence. So is the chain file's closure, for a day with no transaction and no gap,
+// cleared or not.
 func (e *engine) hasEvidence(day cell.Day, waitingVoidCount int64) bool {
 	if totals := e.state.ControlTotals[day]; totals.canVerify() {
 		return !e.state.Recovery.OutdatedTotalDays.contains(day) && e.compareControlTotals(day, waitingVoidCount) == nil
 	}
 	return e.hasLaneEvidence(day) && len(e.state.Recovery.UnmatchedSales[day]) == 0 ||
-		!e.hasLossGap(day) && e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
+		!e.hasLossGap(day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) &&
+			e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
 }
 
 // discardOutdatedEvidence follows a new transaction of day from member.

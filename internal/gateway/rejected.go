@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"encoding/json"
-	"maps"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -25,6 +24,11 @@ type rejectedList struct {
 	EvictedRefunds map[cell.Day]evictedRefunds `json:"evicted_refunds,omitempty"`
 	// EvictedVoids has, by link.HashID of its original's id, the day of each evicted void that was waiting.
 	EvictedVoids map[uint64]cell.Day `json:"evicted_voids,omitempty"`
+	// ClearedRefundDays would have been changed by a refund of a cleared day. Their own control totals do not count it, so
+	// only a clearing ends their gap.
+	ClearedRefundDays daySet `json:"cleared_refund_days,omitempty"`
+	// RemovedConflicts has, by link.HashID, the conflicts that have left Entries, since a void can still mean one.
+	RemovedConflicts map[uint64]removedConflicts `json:"removed_conflicts,omitempty"`
 	// ResentIDSums has, for each day whose raw data is deleted, the dayTotals.IDSum of the history refused since.
 	ResentIDSums map[cell.Day]uint64 `json:"resent_id_sums,omitempty"`
 	// UnverifiedDays have had a rejection since their last control total of sales, and UnverifiedRefundDays since that of
@@ -69,9 +73,10 @@ func (l *rejectedList) listEntryDays() (days daySet) {
 	return days
 }
 
-// listVoidDays returns the days of the rejected voids that hide an amount. Control totals need not count the void of
-// another day's sale, so they do not end these gaps.
-func (l *rejectedList) listVoidDays() (days daySet) {
+// listVoidDays returns the days of the rejected voids that hide an amount, and ClearedRefundDays. Control totals need
+// not count the void of another day's sale, so they do not end these gaps.
+func (l *rejectedList) listVoidDays() daySet {
+	days := slices.Clone(l.ClearedRefundDays)
 	for index := range l.Entries {
 		if entry := &l.Entries[index]; entry.isAnyVoid() {
 			entry.addDaysTo(&days)
@@ -192,6 +197,7 @@ func (l *rejectedList) removeEntries(isSelected func(*RejectedEntry) bool) (days
 			return false
 		}
 		entry.addDaysTo(&days)
+		l.addRemovedConflict(&entry)
 		l.byteCount -= entry.getSize()
 		return true
 	})
@@ -200,33 +206,6 @@ func (l *rejectedList) removeEntries(isSelected func(*RejectedEntry) bool) (days
 		l.rebuildIndex()
 	}
 	return days
-}
-
-// clearDays forgets every rejection of days. An entry that has another day outside them stays for that day, and a
-// void keeps waiting for its original.
-func (l *rejectedList) clearDays(days cell.DayRange) {
-	for index := range l.Entries {
-		entry := &l.Entries[index]
-		if days.Contains(entry.OtherDay) {
-			entry.OtherDay = 0
-		} else if days.Contains(entry.Day) && entry.OtherDay != 0 {
-			entry.Day, entry.OtherDay = entry.OtherDay, 0
-		}
-		entry.clearOriginalDay(days)
-		entry.PossibleDays = slices.DeleteFunc(slices.Clone(entry.PossibleDays), days.Contains)
-		if days.Contains(entry.Day) && len(entry.PossibleDays) > 0 {
-			entry.Day, entry.PossibleDays = entry.PossibleDays[0], entry.PossibleDays[1:]
-		}
-		entry.RevisedDays = slices.DeleteFunc(slices.Clone(entry.RevisedDays), days.Contains)
-		if entry.isWaitingVoid() && days.Contains(entry.Day) {
-			entry.HidesNoAmount = true
-		}
-	}
-	l.removeEntries(func(entry *RejectedEntry) bool { return days.Contains(entry.Day) && !entry.isWaitingVoid() })
-	l.clearEvictedRefunds(days)
-	l.EvictedDays.remove(days.First, days.Last)
-	maps.DeleteFunc(l.ResentIDSums, func(day cell.Day, _ uint64) bool { return days.Contains(day) })
-	l.needsSnapshot = true
 }
 
 // addResentID notes refused history of a deleted day. The day is a gap until the refused ids are the deleted ones,

@@ -39,6 +39,7 @@ func (e *engine) evictRejections(windowStart time.Time) {
 		}
 	}
 	e.rejected.evictEntries(isExpired)
+	e.rejected.forgetRemovedConflicts(e.state.DeletedThrough)
 }
 
 // evictOldest frees an eighth of the list at a time, which keeps a flood of rejections linear. Waiting voids may keep
@@ -125,13 +126,13 @@ func (e *engine) forgetEvictedRefunds(reconciledDays daySet) {
 	}
 }
 
-// clearEvictedRefunds accepts the gaps of days. The other days of a cleared day's refunds need their own evidence.
+// clearEvictedRefunds accepts the gaps of days. The other days of a cleared day's refunds need their own clearing.
 func (l *rejectedList) clearEvictedRefunds(days cell.DayRange) {
 	for day, refunds := range l.EvictedRefunds {
 		refunds.Days.remove(days.First, days.Last)
 		l.EvictedRefunds[day] = refunds
 		if days.Contains(day) {
-			l.addLostDays(refunds.Days)
+			l.ClearedRefundDays.addAll(refunds.Days)
 			delete(l.EvictedRefunds, day)
 		}
 	}

@@ -30,7 +30,7 @@ type commitPoint struct {
 func (s *session) loadRejected(name string) (*rejectedList, error) {
 	list := &rejectedList{
 		ResentIDSums: map[cell.Day]uint64{}, EvictedRefunds: map[cell.Day]evictedRefunds{},
-		EvictedVoids: map[uint64]cell.Day{},
+		EvictedVoids: map[uint64]cell.Day{}, RemovedConflicts: map[uint64]removedConflicts{},
 	}
 	payload, err := vfs.ReadChecksummed(s.directory, name, rejectedFormat)
 	switch {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -52,6 +53,9 @@ func (e *engine) listSuspectDays(central *wire.Summary) daySet {
 		firstDay = e.getDay(central.ReleasedThrough)
 	}
 	days.add(firstDay, max(firstDay, lastDay))
+	if closed := e.store.Closed; closed != nil && *closed == adopted.closedDay { // That gateway refused later dates.
+		days.remove(*closed+1, cell.MaxDay)
+	}
 	return days
 }
 

@@ -296,8 +296,10 @@ type Summary struct {
 	// reverse a return that was linked under it. Only the writer's successor reads them.
 	LongerWindowDays int32 `protobuf:"varint,27,opt,name=longer_window_days,json=longerWindowDays,proto3" json:"longer_window_days,omitempty"`
 	LongerWindowEnd  int64 `protobuf:"varint,28,opt,name=longer_window_end,json=longerWindowEnd,proto3" json:"longer_window_end,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The store's closed date, if the writer has no later transaction and refuses any, or 0. Only its successor reads it.
+	ClosedDay     int32 `protobuf:"varint,29,opt,name=closed_day,json=closedDay,proto3" json:"closed_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -480,6 +482,13 @@ func (x *Summary) GetLongerWindowDays() int32 {
 func (x *Summary) GetLongerWindowEnd() int64 {
 	if x != nil {
 		return x.LongerWindowEnd
+	}
+	return 0
+}
+
+func (x *Summary) GetClosedDay() int32 {
+	if x != nil {
+		return x.ClosedDay
 	}
 	return 0
 }
@@ -1179,7 +1188,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xbf\a\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xde\a\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1204,7 +1213,9 @@ const file_state_proto_rawDesc = "" +
 	"\x11announced_through\x18\x19 \x01(\x03R\x10announcedThrough\x12#\n" +
 	"\rbase_versions\x18\x1a \x03(\x04R\fbaseVersions\x12,\n" +
 	"\x12longer_window_days\x18\x1b \x01(\x05R\x10longerWindowDays\x12*\n" +
-	"\x11longer_window_end\x18\x1c \x01(\x03R\x0flongerWindowEnd\"\xfc\x03\n" +
+	"\x11longer_window_end\x18\x1c \x01(\x03R\x0flongerWindowEnd\x12\x1d\n" +
+	"\n" +
+	"closed_day\x18\x1d \x01(\x05R\tclosedDay\"\xfc\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +

@@ -33,7 +33,7 @@ func AdjustSummary(summary *wire.Summary, store *chain.Store) *wire.Summary {
 	if summary == nil || store.Closed == nil && len(store.Clearings)+len(silenceGaps) == 0 {
 		return summary
 	}
-	a := adjuster{proto.CloneOf(summary), store, map[cell.Day]wire.Gap_Reason{}}
+	a := adjuster{summary: proto.CloneOf(summary), store: store, cleared: map[cell.Day]wire.Gap_Reason{}}
 	a.summary.Gaps = append(a.summary.Gaps, silenceGaps...)
 	if store.Closed != nil {
 		a.applyClosedDate(*store.Closed)
@@ -45,6 +45,7 @@ func AdjustSummary(summary *wire.Summary, store *chain.Store) *wire.Summary {
 		}
 	}
 	a.appendClearedGaps()
+	a.markRevisableDays(summary)
 	return a.summary
 }
 
@@ -112,6 +113,8 @@ type adjuster struct {
 	summary *wire.Summary
 	store   *chain.Store
 	cleared map[cell.Day]wire.Gap_Reason
+	// lastLostDay is the last cleared day that may have had an unreported refund or late upload, or 0.
+	lastLostDay cell.Day
 }
 
 // applyClosedDate explains the silence after closed. It drops no withheld day, since a summary does not say whether an
@@ -135,6 +138,9 @@ func (a *adjuster) clearDays(days cell.DayRange) {
 	}
 	for _, withheld := range a.removeWithholding(days) {
 		a.markCleared(withheld, false)
+		if a.summary.HasPendingReturns {
+			a.lastLostDay = max(a.lastLostDay, withheld.Last)
+		}
 	}
 	// One time divides the released from the unreleased, so it cannot pass a day that is not cleared.
 	first := findUnreleasedDay(a.summary, a.store, days.Last)
@@ -146,7 +152,24 @@ func (a *adjuster) clearDays(days cell.DayRange) {
 			a.markCleared(cell.DayRange{First: day, Last: day}, false)
 		}
 	}
-	a.summary.ReleasedThrough = a.getDayEnd(days.Last)
+	a.summary.ReleasedThrough, a.lastLostDay = a.getDayEnd(days.Last), days.Last
+}
+
+// markRevisableDays marks the days that the transactions after reported, which will never arrive, could have changed.
+// A late sale or a return reaches back one correction window, and the void of a return another.
+func (a *adjuster) markRevisableDays(reported *wire.Summary) {
+	if a.lastLostDay == 0 || reported.RecordingSince == 0 {
+		return
+	}
+	first, _ := a.store.Calendar.GetSlot(time.Unix(reported.RecordingSince, 0))
+	if revisableSince := cell.Day(reported.RevisableSince); revisableSince != 0 {
+		releasedDay, _ := a.store.Calendar.GetSlot(time.Unix(reported.ReleasedThrough, 0))
+		first = max(first, revisableSince-max(releasedDay-revisableSince, cell.Day(reported.LongerWindowDays)))
+	}
+	a.summary.Caveats = append(a.summary.Caveats, &wire.Caveat{
+		Kind: wire.Caveat_UNVERIFIED, First: int32(min(first, a.lastLostDay)), Last: int32(a.lastLostDay),
+		IsUnconditional: true,
+	})
 }
 
 func (a *adjuster) getDayEnd(day cell.Day) int64 {

@@ -51,3 +51,35 @@ func TestClearingChangesOnlyItsOwnUnfinishedDays(t *testing.T) {
 		}
 	}
 }
+
+func TestClearedUnreleasedDaysLeaveTheRevisableDaysUnverified(t *testing.T) {
+	const secondsPerDay = 86400
+	for name, test := range map[string]struct {
+		last              cell.Day
+		recordingDay      int64
+		hasPendingReturns bool
+		expected          string
+	}{
+		"unreleased days": {last: 102, recordingDay: 1, expected: "UNVERIFIED 80-102"},
+		"short history":   {last: 102, recordingDay: 95, expected: "UNVERIFIED 95-102"},
+		"pending returns": {last: 99, recordingDay: 1, hasPendingReturns: true, expected: "UNVERIFIED 80-99"},
+		"withheld sales":  {last: 99, recordingDay: 1},
+	} {
+		summary := &wire.Summary{
+			Version: 7, ReleasedThrough: 100 * secondsPerDay, RecordingSince: test.recordingDay * secondsPerDay,
+			RevisableSince: 90, Withholding: []*wire.DayRange{{First: 99, Last: 99}},
+			HasPendingReturns: test.hasPendingReturns,
+		}
+		store := &chain.Store{
+			Calendar:  calendar.Calendar{{TimeZone: "UTC"}},
+			Clearings: []chain.Clearing{{DayRange: cell.DayRange{First: 99, Last: test.last}, Version: 7}},
+		}
+		var actual string
+		for _, caveat := range AdjustSummary(summary, store).Caveats {
+			actual += fmt.Sprintf("%s %d-%d", caveat.Kind, caveat.First, caveat.Last)
+		}
+		if actual != test.expected {
+			t.Errorf("%s: caveats are %q, expected %q", name, actual, test.expected)
+		}
+	}
+}

@@ -32,7 +32,7 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 	today, _ := b.calendar.GetSlot(time.Unix(b.lastRunAt, 0))
 	firstUndueDay, _ := b.calendar.GetSlot(time.Unix(b.lastRunAt, 0).Add(-b.catalog.GetLateWindow() - GracePeriod))
 	var overdue *wire.DayRange
-	// No sale is accepted after the store's closed date, so a later day is withheld only for the entries that it has.
+	// No sale is accepted after the store's closed date, so a later day is withheld only for its entries and refunds.
 	lastOpenDay := min(today-1, *cmp.Or(b.store.Closed, &today))
 	for day := max(closed.last+1, 0); day <= lastOpenDay; day++ {
 		if closed.contains(day) {
@@ -60,7 +60,7 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 		refundDays = append(refundDays, refund.paid.day)
 	}
 	for _, day := range refundDays {
-		if closed.contains(day) {
+		if closed.contains(day) || b.store.Closed != nil && day > *b.store.Closed {
 			isWithheld[day] = true
 		}
 	}

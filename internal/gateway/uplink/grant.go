@@ -210,6 +210,6 @@ func (p *Protocol) startEpoch(epoch uint64, central *wire.Summary, fromVersion u
 	}
 	p.grant, p.heldThrough = nil, p.source.GetSummary().GetReleasedThrough()
 	p.epoch, p.previousEpoch, p.fromVersion, p.supersededCount = epoch, epoch, fromVersion, 0
-	p.announcer, p.base = announcer{exposed: central}, baseState{summary: central}
+	p.announcer, p.base, p.ackedGaps = announcer{exposed: central}, baseState{summary: central}, central.GetGaps()
 	return nil
 }

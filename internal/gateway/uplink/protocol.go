@@ -49,6 +49,8 @@ type Protocol struct {
 	isSentPartial   bool // The last push lacked some days, so its ack covers no version of the source.
 	// reportedDays is the last report of a fenced gateway.
 	reportedDays *wire.DayRange
+	// ackedGaps are those of the last grant or acked push.
+	ackedGaps []*wire.Gap
 	// sentThrough is the ReleasedThrough of the last push, and heldThrough that of the last grant or acked push.
 	sentThrough, heldThrough int64
 	// centralTime is the clock of the last hello response, in Unix seconds, or 0.
@@ -208,6 +210,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 		}
 		p.fromVersion, p.isConfirmed, p.supersededCount = p.sent.Version, true, 0
 		p.adopted, p.followsRestore, p.heldThrough = nil, false, p.sentThrough
+		p.ackedGaps = p.exposed.GetGaps()
 		if !p.detectRebuild() && !p.isSentPartial {
 			p.source.SetAckedVersion(p.sent.Version)
 		}
@@ -251,7 +254,7 @@ func (p *Protocol) saveCentralManifest(central *wire.Delta) {
 	p.adopted, p.needsCentralManifest = restoredDays(days).extendManifest(own), false
 }
 
-// getUnackedDays returns the range of the dates that have unacked cells or unreleased sales, or nil if none has.
+// getUnackedDays returns the range of the dates that have unacked cells, sales or rejections, or nil if none has.
 func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 	// Adopted cells have the version of the restore, which is unacked, so only their digests tell them from new ones.
 	fromVersion, manifest := p.source.GetAckedVersion(), p.adopted
@@ -264,6 +267,7 @@ func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 	}
 	posted := delta.Summary.PostedLate
 	days := slices.Concat(posted.GetAwaitingDays(), p.listOpenHourDays(delta.Summary))
+	days = append(days, p.listUnackedRejections(delta.Summary)...)
 	for _, block := range delta.Blocks {
 		days = append(days, block.Day)
 	}

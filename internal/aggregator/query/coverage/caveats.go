@@ -6,8 +6,10 @@ import (
 	"sort"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -51,9 +53,11 @@ func newCaveatIndex(caveats []int32) *caveatIndex {
 	return &caveatIndex{newTimeline(unverified), newTimeline(replayed), others}
 }
 
-// listCaveats returns querypb.GapList.Caveats for summaries, which are indexed by store. Most releases change no
-// caveat, so it then returns the list of previous, which may be nil, without a copy.
-func listCaveats(summaries []*wire.Summary, previous *Status) (entries []int32, isUnchanged bool) {
+// listCaveats returns querypb.GapList.Caveats for summaries, which are aligned with codes. Most releases change
+// no caveat, so it then returns the list of previous, which may be nil, without a copy.
+func listCaveats(
+	catalog *chain.Catalog, codes []chain.StoreCode, summaries []*wire.Summary, previous *Status,
+) (entries []int32, isUnchanged bool) {
 	var old, current []int32
 	if previous != nil {
 		old, isUnchanged = previous.gaps.caveats, true
@@ -64,7 +68,8 @@ func listCaveats(summaries []*wire.Summary, previous *Status) (entries []int32, 
 		})
 		storeEntries := old[start:end]
 		if previous == nil || summaries[index] != previous.summaries[index] {
-			current = appendCaveats(current[:0], int32(index), summaries[index].GetCaveats()...)
+			adjusted := clearing.AdjustSummary(summaries[index], &catalog.Stores[codes[index]])
+			current = appendCaveats(current[:0], int32(index), adjusted.GetCaveats()...)
 			if isUnchanged && !slices.Equal(current, storeEntries) {
 				entries, isUnchanged = append(make([]int32, 0, len(old)+len(current)), old[:start]...), false
 			}

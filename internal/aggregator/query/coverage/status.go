@@ -150,7 +150,7 @@ func (t *Tracker) GetLocalStatus(
 		}
 	}
 	status.copyStores(previous, runStart, len(codes))
-	caveats, isUnchanged := listCaveats(status.summaries, previous)
+	caveats, isUnchanged := listCaveats(l.Catalog, codes, status.summaries, previous)
 	if isUnchanged && slices.Equal(status.gaps.entries, previous.gaps.entries) {
 		status.gaps = previous.gaps
 	} else {

@@ -1,0 +1,46 @@
+package uplink
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/storesum/storesum/internal/crdt/crdttest"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// rejectingSource lists rejectedDays as gaps, on day 100 with a correction window of 30 days.
+type rejectingSource struct {
+	*crdttest.Source
+	rejectedDays []int32
+}
+
+func (s *rejectingSource) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error) {
+	delta, err := s.Source.ReadDelta(fromVersion, manifest)
+	delta.Summary.ReleasedThrough, delta.Summary.RevisableSince = 100*daySeconds, 70
+	for _, day := range s.rejectedDays {
+		gap := &wire.Gap{First: day, Last: day, Reason: wire.Gap_REJECTED_TRANSACTIONS}
+		delta.Summary.Gaps = append(delta.Summary.Gaps, gap)
+	}
+	return delta, err
+}
+
+func TestFencedGatewayReportsItsUnackedRejections(t *testing.T) {
+	source := &rejectingSource{&crdttest.Source{}, []int32{80}}
+	releaseSale(source.Source, 80, 500)
+	protocol := NewProtocol(0, source, 1)
+	grantEpoch(t, protocol, &wire.Grant{Epoch: 1})
+	ackPush(t, protocol)
+	source.rejectedDays = []int32{0, 80, 98, 100, 9000}
+	source.Release(nil, 0)
+	refusal := &wire.AggregatorMessage{
+		Body: &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{Reason: wire.Refusal_FENCED}},
+	}
+	if _, err := exchangeRequest(t, protocol, refusal); !errors.Is(err, ErrFenced) {
+		t.Fatalf("error = %v, expected ErrFenced", err)
+	}
+	protocol.Reset()
+	request, err := protocol.PollRequest()
+	if days := request.GetFencedDays(); days.GetFirst() != 98 || days.GetLast() != 100 {
+		t.Errorf("request %v, error %v, expected days 98 to 100", request, err)
+	}
+}
