@@ -213,12 +213,18 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 	if a.base.RecordingSince != 0 {
 		lanes.CoveredDays = e.selectLaneDays(e.getDay(a.base.RecordingSince), e.getDay(a.base.ReleasedThrough)-1)
 	}
-	lanes.CoveredDays.removeAll(slices.Concat(adopted.gaps[wire.Gap_MISSING_LANE], adopted.gaps[wire.Gap_CLEARED],
-		adopted.gaps[wire.Gap_NO_TRANSACTIONS], adopted.silentClosures))
+	lanes.CoveredDays.removeAll(slices.Concat(adopted.gaps[wire.Gap_MISSING_LANE], adopted.gaps[wire.Gap_CLEARED]))
+	if a.base.ChainRevision != e.catalog.Revision { // That writer may not have expected the lanes.
+		lanes.CoveredDays.removeAll(slices.Concat(adopted.gaps[wire.Gap_NO_TRANSACTIONS], adopted.silentClosures))
+	}
 	lanes.SettledDays = slices.Clone(lanes.CoveredDays)
 	lanes.SettledDays.remove(adopted.revisableSince, cell.MaxDay)
-	lanes.SettledDays.removeAll(slices.Concat(slices.Concat(adopted.gaps[:]...), listFlaggedDays(a.base),
-		adopted.listUnreleasedDays(), e.state.DroppedDays))
+	for reason := range gapReasonCount {
+		if !reason.IsSilence() { // Behind a relay, a silent day has all that the lanes have.
+			lanes.SettledDays.removeAll(adopted.gaps[reason])
+		}
+	}
+	lanes.SettledDays.removeAll(slices.Concat(listFlaggedDays(a.base), adopted.listUnreleasedDays(), e.state.DroppedDays))
 	// A replay lists the lanes' rejected transactions again. It cannot show that the evicted entries were only those.
 	evictedDays := e.selectLaneDays(e.getReplayStart(), e.getDay(lanes.LossTime)).intersect(e.rejected.EvictedDays)
 	for _, reason := range laneLossReasons { // This disk's own doubts about those days are outdated.

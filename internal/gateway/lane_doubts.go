@@ -19,7 +19,7 @@ import (
 const (
 	doubtsFormat = 1
 	// maxDoubtRanges keeps encoded doubts under 2,048 bytes.
-	maxDoubtRanges = 56
+	maxDoubtRanges = 48
 	// maxInheritedCount bounds laneState.Inherited.
 	maxInheritedCount = 32
 )
@@ -35,6 +35,8 @@ type doubts struct {
 	Unacked    daySet `json:"unacked,omitempty"`
 	Mismatched daySet `json:"mismatched,omitempty"`
 	Rejected   daySet `json:"rejected,omitempty"`
+	// Cleared has the latest cleared days. A clearing ends the other doubts, and must not leave its days exact.
+	Cleared daySet `json:"cleared,omitempty"`
 }
 
 // doubtExchange is the encoded doubts of a lane's last batch, and of the reply. This disk has taken both into account.
@@ -43,8 +45,8 @@ type doubtExchange struct {
 	Sent     string `json:"sent,omitempty"`
 }
 
-func (d *doubts) listSets() [4]*daySet {
-	return [...]*daySet{&d.Outside, &d.Unacked, &d.Mismatched, &d.Rejected}
+func (d *doubts) listSets() [5]*daySet {
+	return [...]*daySet{&d.Outside, &d.Unacked, &d.Mismatched, &d.Rejected, &d.Cleared}
 }
 
 func (d *doubts) addAll(other doubts) {
@@ -101,12 +103,13 @@ func (e *engine) encodeOwnDoubts() string {
 	current := doubts{Version: e.lastDoubts.Version, Outside: e.listOutsideDays()}
 	current.addAll(doubts{
 		Unacked: e.unackedOutsideDays, Mismatched: gaps[wire.Gap_CONTROL_TOTAL_MISMATCH],
-		Rejected: gaps[wire.Gap_REJECTED_TRANSACTIONS],
+		Rejected: gaps[wire.Gap_REJECTED_TRANSACTIONS], Cleared: gaps[wire.Gap_CLEARED],
 	})
 	for _, inherited := range e.state.Lanes.Inherited {
 		current.addAll(inherited)
 	}
 	current.Outside.remove(0, e.getReplayStart()-1)
+	current.Cleared = current.Cleared[max(len(current.Cleared)-maxDoubtRanges, 0):] // No evidence ends a joined range.
 	if e.hasClaimed {
 		current.Epoch = e.state.Epoch
 	}
@@ -184,6 +187,10 @@ func (e *engine) applyInheritedDoubts() bool {
 		e.rejected.addLostDays(inherited.Rejected)
 		e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].addAll(inherited.Mismatched)
 		e.state.LostMismatchDays.addAll(inherited.Mismatched)
+		for day := range inherited.Cleared.subtract(e.builder.gaps[wire.Gap_CLEARED]).iterateDays {
+			e.builder.gaps[wire.Gap_CLEARED].add(day, day)
+			e.setClearedThrough(day, 0) // The time of the clearing is not known.
+		}
 		outdatedDays := slices.Concat(inherited.Unacked, inherited.Mismatched)
 		e.state.VerifiedDays.removeAll(outdatedDays)
 		e.discardControlTotals(inherited.Unacked)

@@ -86,7 +86,7 @@ func TestManyDoubtsFitAnOutboxAndLoseNoDay(t *testing.T) {
 	for day := cell.Day(200); day < cell.MaxDay-200; day += 400 {
 		days.add(day, day+150)
 	}
-	encoded := encodeDoubts(doubts{1 << 63, 1 << 63, days, days, days, days})
+	encoded := encodeDoubts(doubts{1 << 63, 1 << 63, days, days, days, days, days})
 	decoded, err := decodeDoubts(encoded)
 	if err != nil || len(encoded) > 2048 || len(days.subtract(decoded.Rejected)) > 0 {
 		t.Errorf("%d bytes decode to %v, %v; expected at most 2048 with every day", len(encoded), decoded, err)
@@ -103,4 +103,14 @@ func FuzzDecodeDoubts(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestTakeoverKeepsAnOfflineClearing(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.reportRejection(0)
+	_, err := s.ClearGaps(getTestDay(0), getTestDay(0))
+	s.requireNoError(err)
+	s.sendHeartbeats()
+	s.takeOverAt(2*oneDay + 7*time.Hour)
+	s.requireGaps("cleared 0..0")
 }

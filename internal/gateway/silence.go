@@ -109,8 +109,12 @@ func (e *engine) classifySilence() (gapDays, closureDays daySet) {
 	})
 	adoptedDays := slices.Clone(e.state.AdoptedSilentDays)
 	adoptedDays.removeAll(e.state.ExplainedDays)
-	// The log has these whole, so findSilentDays decides.
-	adoptedDays.removeAll(slices.Concat(e.state.VerifiedDays, e.state.Lanes.CoveredDays))
+	adoptedDays.removeAll(e.state.VerifiedDays) // The log has them whole, so findSilentDays decides.
+	for day := range adoptedDays.intersect(e.state.Lanes.CoveredDays).iterateDays {
+		if e.state.Recovery.IsProven(day) {
+			adoptedDays.remove(day, day)
+		}
+	}
 	candidateDays := slices.Clone(adoptedDays)
 	if hasClosure {
 		candidateDays.addAll(e.findSilentDays(func(cell.Day) bool { return true }))

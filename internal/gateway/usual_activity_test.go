@@ -19,6 +19,15 @@ func TestReplayDoesNotDoubleTheUsualActivity(t *testing.T) {
 	}
 }
 
+func TestSilentDaysBeforeTheReplayLackNoLane(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.confirmInRelay(s.a, s.a, oneDay+10*time.Hour)
+	s.reportUntil(100*oneDay, s.a, s.b)
+	s.syncAsNewProcess()
+	s.takeOverAt(101 * oneDay)
+	s.requireGaps("no_transactions 2..100")
+}
+
 func TestRelaysClaimDoesNotExplainTheSilenceOfItsTills(t *testing.T) {
 	s := newLaneStore(t)
 	trade := func(sinceStart time.Duration) {

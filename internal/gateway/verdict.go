@@ -172,8 +172,8 @@ func (e *engine) wasResolved(entry *RejectedEntry) bool {
 // adoptVerdicts takes over what the writer of adopted has judged. A replay may have preceded the adoption.
 func (e *engine) adoptVerdicts(adopted *summaryBuilder) {
 	judged := judgedTime{}
-	if days := e.selectLaneDays(e.getReplayStart(), e.getDay(adopted.releasedThrough)); len(days) > 0 {
-		days.remove(0, e.getDay(cmp.Or(adopted.recordingSince, adopted.releasedThrough))-1)
+	if len(e.store.Lanes) > 0 && adopted.recordingSince != 0 {
+		days := e.selectLaneDays(e.getDay(adopted.recordingSince), e.getDay(adopted.releasedThrough))
 		days.removeAll(slices.Concat(adopted.gaps[wire.Gap_MISSING_LANE], adopted.gaps[wire.Gap_CLEARED]))
 		judged = judgedTime{days, adopted.releasedThrough, adopted.gaps[wire.Gap_REJECTED_TRANSACTIONS]}
 	}

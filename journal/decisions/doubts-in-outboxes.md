@@ -17,3 +17,9 @@ Each reply to a lane has the days in doubt as an opaque string. The outbox saves
 
 **Costs.** A rejection that is unresolved at a takeover needs its correction and totals. A copy from an earlier epoch, as of a till that was off, can bring an ended gap back.
 While two gateways are active, each inherits the other's rejections, which then need totals too. An outbox writes once for each change of the days.
+
+**Test.** `recovery.TestRandomFailoversEndNoDoubtWithoutEvidence` mixes the failover faults with misdated and malformed lines, delayed copies, conflicts, reused ids,
+imports, closes, clearings and lane deletions. It found two false flags of mine after a clean takeover: silent days before the replay became `missing_lane` once silence applied to relays,
+and a resolved rejection of the replay's first day returned if the adoption came a day after the replay. Writing it showed that an offline clearing was in no copy,
+so a takeover would have left that day exact. Two other alarms were the model's: a copy in the very second of its origin's claim, and equal amounts that made old totals agree.
+Its 20 default seeds fail when any one of these is removed: the confirmation times (7 seeds), the mark of other sources (1), the outboxes' doubts (2), the unverified mark of an import (5), and the adopted rejection gaps (4).

@@ -47,6 +47,7 @@ type machine struct {
 type failoverRunner struct {
 	*runner
 	*tills
+	catalog  *chain.Catalog
 	machines [2]*machine
 	outboxes [laneCount]outbox
 
@@ -68,7 +69,7 @@ func newFailoverRunner(seed uint64, trace io.Writer) *failoverRunner {
 		runner: newRunner(history{}, trace), tills: newTills(random), losesOutboxes: seed%2 == 1,
 		faultRate: pickOne(random, 0.02, 0.1, 0.3, 0.6), pushLossRate: pickOne(random, 0, 0.05, 0.3),
 		maxReceiptCount: pickOne(random, 10, 24, 60), observedCells: map[cell.Key][]cell.Cell{},
-		written: map[*transaction]bool{},
+		written: map[*transaction]bool{}, catalog: getLaneCatalog(),
 	}
 	r.conflictRate, r.malformedRate = 0, 0 // They need an operator, and these histories have none.
 	for index, name := range []string{"A", "B"} {
@@ -120,7 +121,7 @@ func (r *failoverRunner) addReceipts(period time.Duration) {
 func (r *failoverRunner) startMachine(m *machine) {
 	r.writeTrace("%s: %s starts", formatTime(r.now), m.name)
 	m.disk, m.resumeTime = memfs.New(m.files), 0
-	m.gateway = requireValue(gateway.Open(gateway.Config{Directory: m.disk, Catalog: getLaneCatalog(),
+	m.gateway = requireValue(gateway.Open(gateway.Config{Directory: m.disk, Catalog: r.catalog,
 		ManualTime: startTime.Add(r.now), Logger: slog.New(slog.DiscardHandler)}))
 	r.startCount++
 	m.protocol = uplink.NewProtocol(0, m.gateway, r.startCount)

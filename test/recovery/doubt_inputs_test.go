@@ -1,0 +1,180 @@
+package recovery
+
+// The inputs that give a store with lanes its doubts. Each adds a sale to the journal, so that the oracle finds a day
+// which is exact without it, or with it twice.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway"
+	"github.com/storesum/storesum/internal/gateway/pos"
+)
+
+const (
+	inputCorrectedLine action = "corrected_line"
+	inputRejectedLine  action = "rejected_line"
+	inputConflict      action = "conflict"
+	inputReusedID      action = "reused_id"
+	inputImport        action = "import"
+	inputCutImport     action = "cut_import"
+	inputRefusedImport action = "refused_import"
+	inputMismatch      action = "mismatch"
+	inputTotals        action = "totals"
+	inputClearing      action = "clearing"
+	inputLaneDeletion  action = "lane_deletion"
+)
+
+var doubtInputs = []action{
+	inputCorrectedLine, inputCorrectedLine, inputRejectedLine, inputConflict, inputReusedID, inputImport, inputCutImport,
+	inputRefusedImport, inputMismatch, inputTotals, inputTotals, inputClearing, inputLaneDeletion,
+}
+
+// addSale adds a sale to the journal. Nothing refers to it, and no lane has it yet. Its amount is unique, so that
+// no other sale can make totals that count it agree.
+func (r *doubtRunner) addSale(sinceStart time.Duration) *transaction {
+	sale := &transaction{Key: fmt.Sprint("extra-", len(r.journal)), Type: pos.Sale, Time: sinceStart,
+		Lines: []pos.Item{{Category: categories[0], Units: 1, AmountCents: int64(len(r.journal))}}}
+	r.journal = append(r.journal, sale)
+	return sale
+}
+
+func (r *doubtRunner) addUnsentSale(day int) *transaction {
+	r.lackingDays |= newDaySet(day, day)
+	return r.addSale(time.Duration(day)*oneDay + time.Hour)
+}
+
+// addInput draws one of kinds. m is running, and the lane that is always connected reaches it.
+func (r *doubtRunner) addInput(m *machine, kinds ...action) {
+	kind, pastDay := pickOne(r.random, kinds...), getDay(r.now)-1-r.random.IntN(pickOne(r.random, 2, 3*windowDays))
+	if pastDay < 1 {
+		return
+	}
+	r.writeTrace("%s: %s at %s, past day %d", formatTime(r.now), kind, m.name, pastDay)
+	r.counters[string(kind)]++
+	switch kind {
+	case inputCorrectedLine, inputRejectedLine:
+		r.addRejectedLine(m, kind == inputCorrectedLine)
+	case inputConflict, inputReusedID:
+		r.addReusedID(m, kind == inputConflict)
+	case inputImport, inputCutImport:
+		r.importSale(m, pastDay, kind == inputCutImport)
+	case inputRefusedImport:
+		sale := r.addUnsentSale(pastDay)
+		requireValue(m.gateway.ReportRejections([]gateway.RejectedReceipt{{ID: sale.Key, Day: toDate(pastDay)}}))
+	case inputMismatch:
+		r.addUnsentSale(pastDay)
+		r.sendTotals(m, pastDay)
+	case inputTotals:
+		r.sendTotals(m, pastDay)
+	case inputClearing:
+		requireValue(m.gateway.ClearGaps(toDate(pastDay), toDate(pastDay)))
+	case inputLaneDeletion:
+		r.deleteLane(m)
+	}
+	r.relays[0].deliverBatch(m, r.now, unlimitedLineCount)
+}
+
+// addRejectedLine sends a sale with a wrong or unreadable time, and perhaps its correction, under the same id or not.
+func (r *doubtRunner) addRejectedLine(m *machine, isCorrected bool) {
+	sale := r.addSale(r.now)
+	wrong := buildLine(sale)
+	wrong.Time = wrong.Time.Add(pickOne(r.random, 2*oneDay, -window-oneDay, -400*oneDay))
+	wrong = pickOne(r.random, wrong, wrong, buildMalformedLine(sale))
+	wrong.ID = pickOne(r.random, sale.Key, "wrong-"+sale.Key)
+	lines := []relayLine{{Line: wrong, confirmedAt: r.now}}
+	if isCorrected {
+		lines = append(lines, relayLine{Line: buildLine(sale), recorded: sale, confirmedAt: r.now})
+	} else {
+		r.lackingDays |= newDaySet(getDay(r.now), getDay(r.now))
+	}
+	r.confirmWithCopy(lines...)
+	r.relays[0].deliverBatch(m, r.now, unlimitedLineCount)
+	if isCorrected {
+		requireValue(m.gateway.ResolveRejections([]string{wrong.ID}))
+	}
+}
+
+// confirmWithCopy adds lines to the first relay. The second delivers its copies when it is next connected, or later.
+func (r *doubtRunner) confirmWithCopy(lines ...relayLine) {
+	r.relays[0].lines = append(r.relays[0].lines, lines...)
+	for _, line := range lines {
+		line.origin = r.relays[0].laneID
+		r.delayedCopies = append(r.delayedCopies, line)
+	}
+}
+
+// addReusedID sends a sale under the id of another: a recent one, or one whose raw data may be deleted.
+func (r *doubtRunner) addReusedID(m *machine, isRecent bool) {
+	first := r.addSale(r.now)
+	r.confirmWithCopy(relayLine{Line: buildLine(first), recorded: first, confirmedAt: r.now})
+	if !isRecent {
+		r.reusableSales = append(r.reusableSales, first)
+		if r.reusableSales[0].Time > r.now-2*window {
+			return
+		}
+		first, r.reusableSales = r.reusableSales[0], r.reusableSales[1:]
+	}
+	second := r.addSale(r.now)
+	second.ReusedID = first.Key
+	r.confirmWithCopy(relayLine{Line: buildLine(second), recorded: second, confirmedAt: r.now})
+	r.relays[0].deliverBatch(m, r.now, unlimitedLineCount)
+	for _, entry := range requireValue(m.gateway.ListRejected()) {
+		if entry.ID == first.Key && entry.Code == gateway.CodeConflict && r.drawEvent(0.5) {
+			requireValue(m.gateway.Resubmit(gateway.ResubmitOptions{Sequences: []int64{entry.Sequence}, IDSuffix: "-b"}))
+		}
+	}
+}
+
+// importSale imports a sale of day as the importer does. The file of a cut import lacks a second one.
+func (r *doubtRunner) importSale(m *machine, day int, isCut bool) {
+	requireValue(m.gateway.MarkUnverified([]cell.Day{toDate(day)}))
+	for index := range r.relays {
+		if r.isConnected(index) {
+			r.relays[index].deliverBatch(m, r.now, unlimitedLineCount)
+		}
+	}
+	sale := r.addSale(time.Duration(day)*oneDay + time.Hour)
+	if isCut {
+		r.addUnsentSale(day)
+	}
+	line := buildLine(sale)
+	line.Number = 1
+	report, err := m.gateway.Ingest([]pos.Line{line}, true)
+	if !errors.Is(err, gateway.ErrMarkNotCopied) {
+		requireNoError(err)
+	}
+	m.received[sale] = report.Accepted == 1
+	r.counters["imported_sales"] += report.Accepted
+	if !isCut {
+		r.sendTotals(m, day)
+	}
+}
+
+// sendTotals closes day with the tills' own totals.
+func (r *doubtRunner) sendTotals(m *machine, day int) {
+	expected := r.getOracle(len(r.journal))[day]
+	totals := gateway.ControlTotals{SalesCents: &expected.sales.cents, TransactionCount: &expected.transactionCount}
+	requireValue(m.gateway.CloseDay(toDate(day), totals, gateway.CloseOptions{IsCallerLocal: true}))
+}
+
+// deleteLane deletes the last lane while it is disconnected. A catalog reaches only a gateway that is online.
+func (r *doubtRunner) deleteLane(m *machine) {
+	last := len(r.relays) - 1
+	if len(r.relays) < laneCount || r.isConnected(last) || r.now < m.reconnectTime {
+		return
+	}
+	r.counters["deleted_lanes"]++
+	r.relays, r.catalog = r.relays[:last], r.catalog.Clone()
+	r.catalog.Revision++
+	r.catalog.Stores[0].Lanes = slices.Clone(r.catalog.Stores[0].Lanes[:last])
+	for _, other := range r.machines {
+		if other.gateway != nil {
+			requireNoError(other.gateway.SetCatalog(r.catalog))
+		}
+	}
+	r.syncMachine(m)
+}

@@ -1,0 +1,162 @@
+package recovery
+
+import (
+	"io"
+	"maps"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/wire"
+)
+
+const unlimitedLineCount = math.MaxInt
+
+// doubtRunner is a failoverRunner with relays, an operator, and the inputs of doubt_inputs_test.go. Beyond the
+// properties of any failover, no doubt ends without its evidence or a clearing.
+type doubtRunner struct {
+	*failoverRunner
+	// relays replace the outboxes, of which only reconnectTime is used.
+	relays        []relay
+	delayedCopies []relayLine
+	reusableSales []*transaction
+	// lackingDays have a sale that is never sent. doubtedDays must be flagged in each later version.
+	lackingDays, doubtedDays daySet
+	// isClean limits the history to corrected lines and one takeover, after which every day must be exact.
+	isClean bool
+}
+
+func TestRandomFailoversEndNoDoubtWithoutEvidence(t *testing.T) {
+	runSeeds(t, listSeeds(*failoverSeedCount), func(seed uint64) (map[string]int, error) {
+		r := newDoubtRunner(seed, nil)
+		return r.counters, r.runHistory()
+	}, func(t *testing.T, seed uint64, err error) {
+		if *traces {
+			err = newDoubtRunner(seed, t.Output()).runHistory()
+		}
+		t.Errorf("seed %d: %v", seed, err)
+	})
+}
+
+// newDoubtRunner makes every fourth history clean.
+func newDoubtRunner(seed uint64, trace io.Writer) *doubtRunner {
+	r := &doubtRunner{failoverRunner: newFailoverRunner(seed, trace), isClean: seed%4 == 0}
+	r.losesOutboxes, r.pushLossRate, r.isPrivacyExempt, r.maxReceiptCount = false, 0, true, min(r.maxReceiptCount, 24)
+	r.faultRate = min(r.faultRate, 0.1) // Frequent losses would leave no day exact.
+	if r.isClean {
+		r.faultRate = 0
+	}
+	for _, o := range r.outboxes {
+		r.relays = append(r.relays, relay{laneID: o.laneID})
+	}
+	return r
+}
+
+func (r *doubtRunner) isConnected(index int) bool { return r.now >= r.outboxes[index].reconnectTime }
+
+func (r *doubtRunner) runHistory() error {
+	const period = outboxRetention + 2*window
+	takeoverTime, inputRate := r.pickDuration(period), pickOne(r.random, 0.03, 0.1)
+	return catchFailure(func() {
+		r.startMachine(r.machines[0])
+		for r.now < period {
+			interval := r.pickDuration(pickOne(r.random, time.Hour, maxStepInterval, maxStepInterval))
+			r.now += interval
+			r.addRelayReceipts(min(interval, 40*time.Minute))
+			r.runMachines()
+			r.drawInputs(inputRate)
+			if r.isClean && takeoverTime <= r.now && takeoverTime > r.now-interval {
+				r.takeOver()
+			}
+			for r.drawEvent(r.faultRate) {
+				r.injectMachineFault()
+			}
+		}
+		r.now = time.Duration(getDay(r.now)+1)*oneDay + 7*time.Hour
+		r.runMachines()
+		r.checkFinalFlags()
+	})
+}
+
+func (r *doubtRunner) addRelayReceipts(period time.Duration) {
+	r.addReceipts(period)
+	for index := range r.outboxes {
+		o := &r.relays[index%len(r.relays)]
+		for _, t := range r.outboxes[index].lines {
+			o.lines = append(o.lines, relayLine{Line: buildLine(t), recorded: t, confirmedAt: r.now})
+		}
+		r.outboxes[index].lines = nil
+		o.deleteExpired(r.now)
+	}
+	// A copy follows its origin's claim of that second, as it does in a store within a heartbeat.
+	for isDue := r.drawEvent(0.03); isDue && len(r.delayedCopies) > 0; r.delayedCopies = r.delayedCopies[1:] {
+		if r.delayedCopies[0].confirmedAt >= r.now-maxStepInterval {
+			break
+		}
+		r.relays[1].lines = append(r.relays[1].lines, r.delayedCopies[0])
+	}
+}
+
+func (r *doubtRunner) drawInputs(rate float64) {
+	kinds := doubtInputs
+	if r.isClean {
+		kinds = []action{inputCorrectedLine}
+	}
+	for _, m := range r.machines {
+		if m.gateway != nil && r.now >= m.resumeTime && r.drawEvent(rate) {
+			r.addInput(m, kinds...)
+		}
+	}
+}
+
+// takeOver replaces the active machine two hours after the last input, which its last version has then judged.
+func (r *doubtRunner) takeOver() {
+	r.now += 2 * time.Hour
+	r.runMachines()
+	r.writeTrace("%s: takeover", formatTime(r.now))
+	r.counters["clean_takeovers"]++
+	r.stopMachine(r.machines[0])
+	r.startMachine(r.machines[1])
+}
+
+// runMachines is runMachine for the relays.
+func (r *doubtRunner) runMachines() {
+	for _, machineIndex := range r.random.Perm(len(r.machines)) {
+		m := r.machines[machineIndex]
+		for pass := 0; pass < 2 && m.gateway != nil && r.now >= m.resumeTime; pass++ {
+			for _, index := range r.random.Perm(len(r.relays)) {
+				maxLineCount := unlimitedLineCount
+				if r.drawEvent(r.faultRate / 4) {
+					maxLineCount = r.random.IntN(200)
+				}
+				if r.isConnected(index) {
+					r.relays[index].deliverBatch(m, r.now, maxLineCount)
+				}
+			}
+			requireValue(m.gateway.SetManualClock(startTime.Add(r.now)))
+			m.released = maps.Clone(m.received)
+			r.syncMachine(m)
+			r.checkDoubts()
+		}
+	}
+}
+
+// checkDoubts requires that a flagged day which lacks a sale for good stays flagged, even while it is not final, which
+// checkExactDays does not cover. No evidence can exist for such a day, and a clearing is a flag that never ends.
+func (r *doubtRunner) checkDoubts() {
+	current := r.latest
+	if endedDays := r.doubtedDays &^ current.flaggedDays; endedDays != 0 {
+		requireNoError(newViolation("doubt_ends_without_evidence", "days %v: %s", endedDays, current.formatCoverage()))
+	}
+	listDays := func(reason wire.Gap_Reason) daySet { return current.daysByFlag[reason.String()] }
+	gapDays := listDays(wire.Gap_REJECTED_TRANSACTIONS) | listDays(wire.Gap_CONTROL_TOTAL_MISMATCH)
+	r.doubtedDays |= listDays(wire.Gap_CLEARED) | r.lackingDays&gapDays
+	r.counters["doubted_day_checks"] += len(r.doubtedDays.listDays())
+}
+
+func (r *doubtRunner) checkFinalFlags() {
+	flaggedDays := r.latest.flaggedDays & newDaySet(0, getDay(r.now)-1)
+	if r.isClean && flaggedDays != 0 && !r.exceedsReplay {
+		requireNoError(newViolation("flag_after_clean_takeover", "%s", r.latest.formatCoverage()))
+	}
+}
