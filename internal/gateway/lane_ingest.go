@@ -96,6 +96,7 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		if e.clock.reader != nil {
 			cursor = cursor.LimitClaim(reading.getLatest())
 		}
+		e.uncoverSignOff(lanes.Cursors[header.Lane], cursor, reading.getLatest())
 		changed := laneCursors{Cursors: map[string]lane.Cursor{header.Lane: cursor}, ReplayStart: lanes.ReplayStart}
 		ownDoubts = e.encodeOwnDoubts()
 		if exchange := (doubtExchange{header.Doubts, ownDoubts}); exchange != lanes.Exchanges[header.Lane] {

@@ -3,6 +3,8 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/lane"
 )
 
 // newSignedOffStore has lane b signed off for a week, at 11:30 of day 0.
@@ -35,6 +37,19 @@ func TestPeerThatWasActiveAtTheSameTimeUncoversSignedOffDays(t *testing.T) {
 	} {
 		s := newSignedOffStore(t)
 		s.requireNoError(s.EndSignOffs(testStart.Add(peerActiveUntil)))
+		s.reportUntil(oneDay+9*time.Hour, s.a)
+		s.requireGaps(expected)
+	}
+}
+
+func TestNewOutboxUncoversTheDaysOfItsLanesSignOff(t *testing.T) {
+	for since, expected := range map[time.Duration]string{0: "", oneDay + 7*time.Hour: "missing_lane 0..1"} {
+		s := newSignedOffStore(t)
+		_, err := s.IngestLane(lane.Header{
+			Version: lane.Version, Lane: "b", Outbox: "b2", IsRestart: true,
+			Since: testStart.Add(since), Through: testStart.Add(oneDay + 9*time.Hour),
+		}, nil)
+		s.requireNoError(err)
 		s.reportUntil(oneDay+9*time.Hour, s.a)
 		s.requireGaps(expected)
 	}

@@ -167,5 +167,9 @@ func (o *Outbox) getCheckedCoverage() Coverage {
 			o.GetLatestTime(), openError.Abs() > maxClockError)
 		o.isStateChanged = true
 	}
+	// No line is dated that far ahead, so a fast clock has set Since, and the outbox is older.
+	if now := o.clock.readTime(); now.isChecked && o.state.Coverage.Since.Sub(now.latest) > maxClockSkew+time.Minute {
+		o.state.Coverage.Since, o.isStateChanged = now.latest, true
+	}
 	return o.state.Coverage
 }

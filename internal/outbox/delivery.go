@@ -197,7 +197,7 @@ func (s *Sender) recordDelivery(header lane.Header, end, round uint64, startTime
 	if header.Through.IsZero() {
 		return
 	}
-	s.deliveredThrough, s.drainedAt = getLater(s.deliveredThrough, header.Through), startTime
+	s.deliveredThrough, s.drainedAt = header.Through, startTime
 	if round > s.completedRound {
 		s.completedRound = round
 		close(s.completed)

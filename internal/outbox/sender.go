@@ -147,7 +147,7 @@ func (s *Sender) ListConnected() (gateways []Gateway) {
 	return gateways
 }
 
-// GetDeliveredThrough returns the end of the latest claim that a gateway has saved.
+// GetDeliveredThrough returns the end of the last claim that a gateway has saved.
 func (s *Sender) GetDeliveredThrough() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

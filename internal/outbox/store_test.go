@@ -138,3 +138,37 @@ func TestOpenUpgradesTheFirstHeaderFormat(t *testing.T) {
 	_, err := vfs.ReadChecksummed(f.disk, headerName, headerFormat)
 	f.requireSuccess(err)
 }
+
+func TestNewOutboxWithAWrongClockCoversTheTimeSinceItsCreation(t *testing.T) {
+	for _, offset := range []time.Duration{-8 * time.Hour, 8 * time.Hour, 365 * 24 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			gateway := &editedGateway{edit: func(reply *lane.Reply) { reply.Time, reply.Clock = time.Now(), lane.SystemClock }}
+			start := time.Now()
+			f := &fixture{t: t, now: start.Add(offset)}
+			f.openFiles(nil)
+			time.Sleep(time.Hour)
+			f.deliverTo(gateway)
+			if !gateway.cursor.Covers(start, time.Now()) || gateway.cursor.Covers(start.Add(-time.Second), start) {
+				t.Errorf("offset %s: the cursor is %+v, expected to start at %s", offset, gateway.cursor, start)
+			}
+		})
+	}
+}
+
+func TestCoverageThatStartsInTheFutureIsLowered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := &editedGateway{edit: func(reply *lane.Reply) { reply.Time, reply.Clock = time.Now(), lane.SystemClock }}
+		start := time.Now()
+		f := &fixture{t: t, now: start.AddDate(1, 0, 0)}
+		f.openFiles(nil)
+		f.now = start
+		for range 2 {
+			f.openFiles(f.disk.CopyFiles())
+			f.deliverTo(gateway)
+			time.Sleep(time.Hour)
+		}
+		if !gateway.cursor.Covers(start, start.Add(time.Hour)) {
+			t.Errorf("the cursor is %+v, expected to start at %s", gateway.cursor, start)
+		}
+	})
+}

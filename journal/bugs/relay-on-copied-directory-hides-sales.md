@@ -4,5 +4,6 @@
 - **Symptom.** Sales with one copy were lost from an exact day: 60,000 of 80,000 cents.
 - **Cause.** Such a start looked like one after the night.
 - **Fix.** A directory that was restored file by file has another creation time. After a reboot, that is a loss from its last saved uptime.
-- **What remains.** A snapshot of the whole disk keeps the creation time. If the relay reached neither its peer nor a gateway since, then every disk and message equals that of a history in which it was switched off. The only rule that flags it also flags each night of a store that switches its machines off.
-- **Test.** `relay.TestNoClaimCoversARefusedOrLostLine`. `relay.TestRebootOnASnapshotOfAStoppedRelayHidesOnlySalesWithOneCopy` shows what remains.
+- **Considered.** Flagging a reboot if the peer confirmed sales during the absence, as a reviewer (a model) suggested. It flags every clean reboot in trading hours, and misses the tester's case, in which the peer confirmed none. A gateway's cursor: the gateway that such a relay can reach is on its own machine, and returns to the snapshot with it.
+- **What remains.** A snapshot of the whole disk keeps the creation time. If the relay reached neither its peer nor a gateway since, then every disk and message equals that of a history in which it was switched off. A rule that flags it flags that history too.
+- **Test.** `relay.TestNoClaimCoversARefusedOrLostLine`. `relay.TestRebootOnADiskSnapshotFlagsTheLostSale` is expected to fail.

@@ -12,8 +12,8 @@ func TestRemoteStatusDoesNotFollowAnUnfinishedReceipt(t *testing.T) {
 		relay.sender.SetClaimLimit(hour)
 		time.Sleep(5*time.Minute + 30*time.Second)
 		local, remote := relay.GetStatus().DeliveredThrough, relay.GetRemoteStatus().DeliveredThrough
-		if !local.Equal(hour.Add(3*time.Minute)) || !remote.Equal(hour.Add(8*time.Minute)) {
-			t.Errorf("delivered_through is %s locally and %s remotely, expected minutes 3 and 8", local, remote)
+		if !local.Equal(hour) || !remote.Equal(hour.Add(8*time.Minute)) {
+			t.Errorf("delivered_through is %s locally and %s remotely, expected minutes 0 and 8", local, remote)
 		}
 	})
 }

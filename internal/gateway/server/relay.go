@@ -3,7 +3,6 @@ package server
 import (
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,14 +12,13 @@ import (
 )
 
 type relayServer struct {
-	node        *relay.Relay
-	admission   *admission
-	localSuffix string
+	node      *relay.Relay
+	admission *admission
 }
 
 // NewRelayHandler returns the handler of a relay, which serves the tills' endpoints under the gateway's limits.
 func NewRelayHandler(node *relay.Relay, posToken, adminToken, localSuffix, peerToken string) http.Handler {
-	s := relayServer{node, newAdmission(), localSuffix}
+	s := relayServer{node, newAdmission()}
 	admin, till := httpapi.Token{Name: "admin", Value: adminToken}, httpapi.Token{Name: "POS", Value: posToken}
 	local := httpapi.Token{Name: "admin", Value: adminToken + localSuffix}
 	registry := prometheus.NewRegistry()
@@ -75,7 +73,7 @@ func (s relayServer) postPush(writer http.ResponseWriter, request *http.Request)
 }
 
 func (s relayServer) getStatus(_ http.ResponseWriter, request *http.Request) (any, error) {
-	if strings.HasSuffix(httpapi.GetBearerToken(request), s.localSuffix) && hasLocalOrigin(request) {
+	if hasLocalOrigin(request) { // A program on this machine may wait for its files, with either token.
 		return s.node.GetStatus(), nil
 	}
 	return s.node.GetRemoteStatus(), nil
