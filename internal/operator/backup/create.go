@@ -59,25 +59,22 @@ func Create(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	previous := &Backup{}
-	if len(names) > 0 && !options.IsFull {
-		previous, err = Open(options.Directory)
-		if err != nil {
-			return nil, wrapPreviousError(err)
-		}
-	}
 	incompletePath := filepath.Join(options.Directory, incompleteName)
 	defer os.RemoveAll(incompletePath)
 	var result *Result
-	var supersededStores sync.Map
-	for {
-		if err := os.RemoveAll(incompletePath); err != nil {
-			return nil, err
+	if len(names) > 0 {
+		result, err = continueBackup(ctx, options, incompletePath)
+	}
+	// A full backup discards that one. Without its checks, rotation could delete the only copy of lost data.
+	if len(names) == 0 || options.IsFull {
+		mayFollowLoss := len(names) > 0 && (err != nil || len(result.lostStores) > 0)
+		result, err = writeUntilConsistent(ctx, options, &Backup{}, incompletePath)
+		if err == nil {
+			result.MayFollowLoss = mayFollowLoss
 		}
-		result, err = writeBackup(ctx, options, previous, incompletePath, &supersededStores)
-		if !errors.Is(err, errRegressed) {
-			break
-		}
+	}
+	if err == nil {
+		err = result.writeManifest()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("no backup was written: %w", err)
@@ -101,14 +98,36 @@ func Create(ctx context.Context, options Options) (*Result, error) {
 	return result, nil
 }
 
-// listExpiredBackups returns all of names but the last options.KeepCount, and but the last backup of each generation.
+// continueBackup writes a backup at path that starts from the newest one, without its manifest.
+func continueBackup(ctx context.Context, options Options, path string) (*Result, error) {
+	previous, err := Open(options.Directory)
+	if err != nil {
+		return nil, wrapPreviousError(err)
+	}
+	return writeUntilConsistent(ctx, options, previous, path)
+}
+
+// writeUntilConsistent repeats writeBackup while it finds further stores whose previous state it must keep.
+func writeUntilConsistent(ctx context.Context, options Options, previous *Backup, path string) (*Result, error) {
+	var supersededStores sync.Map
+	for {
+		if err := os.RemoveAll(path); err != nil {
+			return nil, err
+		}
+		if result, err := writeBackup(ctx, options, previous, path, &supersededStores); !errors.Is(err, errRegressed) {
+			return result, err
+		}
+	}
+}
+
+// listExpiredBackups returns all of names but the last options.KeepCount, and but each backup that a loss may follow.
 // No comparison of states proves that a later generation has all the data of an earlier one.
 func listExpiredBackups(options Options, names []string) (expired []string) {
 	for index := 0; options.KeepCount > 0 && index < len(names)-options.KeepCount; index++ {
 		candidate := &Backup{Path: filepath.Join(options.Directory, names[index])}
 		next := &Backup{Path: filepath.Join(options.Directory, names[index+1])}
-		if candidate.readManifest() == nil &&
-			(next.readManifest() != nil || candidate.Generation != next.Generation || candidate.Origin != next.Origin) {
+		if candidate.readManifest() == nil && (next.readManifest() != nil || next.MayFollowLoss ||
+			candidate.Generation != next.Generation || candidate.Origin != next.Origin) {
 			options.Logger.Info("keeping the last backup before a loss, recovery or upgrade", "path", candidate.Path)
 		} else {
 			expired = append(expired, names[index])
@@ -129,7 +148,7 @@ func buildNextName(names []string, startTime time.Time) string {
 	return fmt.Sprintf("%06d-%s", sequence+1, startTime.Format("20060102T150405Z"))
 }
 
-// writeBackup writes a backup at path. previous is empty if there is none to continue from.
+// writeBackup writes a backup at path, without its manifest. previous is empty if there is none to continue from.
 func writeBackup(
 	ctx context.Context, options Options, previous *Backup, path string, supersededStores *sync.Map,
 ) (*Result, error) {
@@ -177,10 +196,7 @@ func writeBackup(
 		return nil, wrapPreviousError(fmt.Errorf("its copy of %s is damaged, and the aggregators did not replace it",
 			formatStores(f.catalog, damagedStores)))
 	}
-	if err := errors.Join(f.db.Sync(), f.db.CloseAsImage()); err != nil {
-		return nil, err
-	}
-	return result, result.writeManifest()
+	return result, errors.Join(f.db.Sync(), f.db.CloseAsImage())
 }
 
 // openFetcher returns a fetcher for a new DB at path that has the intact days of previous.
