@@ -27,10 +27,17 @@ type UserData struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest of all entries of the sender.
 	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	// A request has the entries that are being written. A reply has all, unless its digest is the request's.
+	// A request has the entries that are being written. A reply has none if its digest is the request's, and
+	// otherwise all that the fields below select.
 	Entries map[string]*UserEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The sender has read from a majority of other nodes since its file was created.
-	HasCaughtUp   bool `protobuf:"varint,3,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
+	HasCaughtUp bool `protobuf:"varint,3,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
+	// Set in a request for no entries, and in its reply. A node of 0.5.0 ignores this field and the next two.
+	IsProbe bool `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	// In a request: the sender's digest of each bucket. The reply has one page of the buckets that differ.
+	BucketDigests []uint64 `protobuf:"fixed64,5,rep,packed,name=bucket_digests,json=bucketDigests,proto3" json:"bucket_digests,omitempty"`
+	// The key after which the requested page starts. In a reply, that of the next page, or empty after the last.
+	AfterKey      string `protobuf:"bytes,6,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +91,27 @@ func (x *UserData) GetHasCaughtUp() bool {
 		return x.HasCaughtUp
 	}
 	return false
+}
+
+func (x *UserData) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
+func (x *UserData) GetBucketDigests() []uint64 {
+	if x != nil {
+		return x.BucketDigests
+	}
+	return nil
+}
+
+func (x *UserData) GetAfterKey() string {
+	if x != nil {
+		return x.AfterKey
+	}
+	return ""
 }
 
 type UserEntry struct {
@@ -144,11 +172,14 @@ var File_user_data_proto protoreflect.FileDescriptor
 
 const file_user_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0fuser_data.proto\x12\vstoresum.v1\"\xd8\x01\n" +
+	"\x0fuser_data.proto\x12\vstoresum.v1\"\xb7\x02\n" +
 	"\bUserData\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12<\n" +
 	"\aentries\x18\x02 \x03(\v2\".storesum.v1.UserData.EntriesEntryR\aentries\x12\"\n" +
-	"\rhas_caught_up\x18\x03 \x01(\bR\vhasCaughtUp\x1aR\n" +
+	"\rhas_caught_up\x18\x03 \x01(\bR\vhasCaughtUp\x12\x19\n" +
+	"\bis_probe\x18\x04 \x01(\bR\aisProbe\x12%\n" +
+	"\x0ebucket_digests\x18\x05 \x03(\x06R\rbucketDigests\x12\x1b\n" +
+	"\tafter_key\x18\x06 \x01(\tR\bafterKey\x1aR\n" +
 	"\fEntriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.storesum.v1.UserEntryR\x05value:\x028\x01\"9\n" +

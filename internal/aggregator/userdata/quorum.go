@@ -84,7 +84,7 @@ func listVoters(catalog *chain.Catalog) map[string]bool {
 // replicas, as in a new chain, until it has read from a majority without itself.
 func (t *Table) exchangeEntries(entries Entries) error {
 	start, catalog, state, ownID := time.Now(), t.node.GetCatalog(), t.state.Load(), t.node.GetID()
-	voters, request := listVoters(catalog), &wire.UserData{Digest: state.Digest, Entries: entries}
+	voters, request := listVoters(catalog), &wire.UserData{Digest: state.Digest, Entries: entries, IsProbe: true}
 	votes, pendingCount := make(chan bool, len(catalog.Aggregators)), 0
 	for _, peer := range catalog.Aggregators {
 		if peer.ID == ownID || peer.Lost {
@@ -92,11 +92,8 @@ func (t *Table) exchangeEntries(entries Entries) error {
 		}
 		pendingCount++
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), peerTimeout)
-			defer cancel()
-			reply, err := t.node.ExchangeUserData(ctx, peer.ID, request)
-			votes <- err == nil && t.mergeEntries(reply.Entries, false) == nil && voters[peer.ID] &&
-				(reply.HasCaughtUp || !state.HasCaughtUp)
+			hasCaughtUp, err := t.readFromPeer(peer.ID, request)
+			votes <- err == nil && voters[peer.ID] && (hasCaughtUp || !state.HasCaughtUp)
 		}()
 	}
 	missingCount := len(voters)/2 + 1

@@ -49,12 +49,25 @@ type Table struct {
 	node      Node
 	directory *vfs.LockedDirectory
 	// state is immutable, and durable before it is stored. mutex orders its replacements, and guards isClosed.
-	state    atomic.Pointer[wire.UserData]
+	state    atomic.Pointer[tableState]
 	mutex    sync.Mutex
 	isClosed bool
 	// confirmTime is the start of an exchange that reached a majority.
 	confirmTime atomic.Pointer[time.Time]
 	refresh     singleflight.Group
+	fetchQueues sync.Map // From a peer's id to its *fetchQueue.
+	// lifetime ends at Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+}
+
+type tableState struct {
+	*wire.UserData
+	getBucketDigests func() []uint64
+}
+
+func (t *Table) setState(state *wire.UserData) {
+	t.state.Store(&tableState{state, sync.OnceValue(func() []uint64 { return computeBucketDigests(state.Entries) })})
 }
 
 // Open returns the table in an aggregator's dataDirectory.
@@ -76,7 +89,8 @@ func Open(node Node, dataDirectory string, logger *slog.Logger) (*Table, error) 
 		return nil, errors.Join(err, directory.Close())
 	}
 	saved.HasCaughtUp = false // The disk may be an old copy.
-	t.state.Store(saved)
+	t.setState(saved)
+	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.confirmTime.Store(new(time.Time))
 	return t, nil
 }
@@ -96,6 +110,7 @@ func (t *Table) Close() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isClosed = true
+	t.cancel()
 	return t.directory.Close()
 }
 
@@ -108,10 +123,13 @@ func (t *Table) HandleExchange(request *wire.UserData) (*wire.UserData, error) {
 		return nil, err
 	}
 	state := t.state.Load()
-	if state.Digest != request.Digest {
-		return state, nil
+	switch {
+	case request.IsProbe || state.Digest == request.Digest:
+		return &wire.UserData{Digest: state.Digest, HasCaughtUp: state.HasCaughtUp, IsProbe: request.IsProbe}, nil
+	case len(request.BucketDigests) == bucketCount:
+		return state.buildPage(request), nil
 	}
-	return &wire.UserData{Digest: state.Digest, HasCaughtUp: state.HasCaughtUp}, nil
+	return state.UserData, nil
 }
 
 // replacesEntry is a total order, in which a tombstone follows every value. held may be nil.
@@ -134,16 +152,21 @@ func Merge(held, offered Entries) *wire.UserData {
 			next.Entries[key] = entry
 		}
 	}
-	var encoded []byte
 	for key, entry := range next.Entries {
 		if entry.Expiry != 0 && entry.Expiry < now {
 			delete(next.Entries, key)
 		} else {
-			encoded = fmt.Appendf(encoded[:0], "%s %d %s", key, entry.Expiry, entry.Value)
-			next.Digest += xxh3.Hash(encoded)
+			next.Digest += hashEntry(key, entry)
 		}
 	}
 	return next
+}
+
+func hashEntry(key string, entry *wire.UserEntry) uint64 {
+	var hasher xxh3.Hasher
+	_, _ = fmt.Fprintf(&hasher, "%s %d ", key, entry.Expiry) // A hasher takes every write.
+	_, _ = hasher.Write(entry.Value)
+	return hasher.Sum64()
 }
 
 func (t *Table) mergeEntries(offered Entries, hasCaughtUp bool) error {
@@ -161,7 +184,7 @@ func (t *Table) mergeEntries(offered Entries, hasCaughtUp bool) error {
 	if err := t.saveState(next); err != nil {
 		return refusal.New(refusal.Unavailable, "aggregator %s cannot save its user data: %v", t.node.GetID(), err)
 	}
-	t.state.Store(next)
+	t.setState(next)
 	return nil
 }
 

@@ -1,0 +1,130 @@
+package userdata
+
+// Two replicas that differ exchange only the buckets whose digests differ, in pages. The whole table can take longer
+// than any request may wait. See journal/bugs/store-lists-never-converge.md.
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/storesum/storesum/internal/wire"
+)
+
+const (
+	bucketCount = 512
+	// A page takes no further entry after pageBytes.
+	pageBytes = 64 << 10
+	// pageTimeout lets the largest list cross a link of 1 Mbit/s.
+	pageTimeout = 30 * time.Second
+)
+
+func getBucket(key string) uint64 { return xxh3.HashString(key) % bucketCount }
+
+func computeBucketDigests(entries Entries) []uint64 {
+	digests := make([]uint64, bucketCount)
+	for key, entry := range entries {
+		digests[getBucket(key)] += hashEntry(key, entry)
+	}
+	return digests
+}
+
+// buildPage returns the reply to a request that has bucketCount digests.
+func (s *tableState) buildPage(request *wire.UserData) *wire.UserData {
+	page, digests := &wire.UserData{Digest: s.Digest, HasCaughtUp: s.HasCaughtUp, Entries: Entries{}}, s.getBucketDigests()
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(s.Entries)), func(key string) bool {
+		return key <= request.AfterKey || digests[getBucket(key)] == request.BucketDigests[getBucket(key)]
+	})
+	slices.Sort(keys)
+	byteCount := 0
+	for index, key := range keys {
+		if byteCount >= pageBytes {
+			page.AfterKey = keys[index-1]
+			break
+		}
+		page.Entries[key], byteCount = s.Entries[key], byteCount+len(key)+len(s.Entries[key].Value)
+	}
+	return page
+}
+
+// fetch is one transfer from a peer. Its other fields are valid once done is closed.
+type fetch struct {
+	done        chan struct{}
+	hasCaughtUp bool
+	err         error
+}
+
+// fetchQueue runs the fetches from one peer one after another.
+type fetchQueue struct {
+	mutex sync.Mutex
+	// last is the newest fetch, or nil. isWaiting means that it has not begun.
+	last      *fetch
+	isWaiting bool
+}
+
+// joinFetch returns a fetch from peerID that begins after the call. It continues if its callers stop waiting.
+func (t *Table) joinFetch(peerID string) *fetch {
+	value, _ := t.fetchQueues.LoadOrStore(peerID, &fetchQueue{})
+	queue := value.(*fetchQueue)
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if !queue.isWaiting {
+		previous, f := queue.last, &fetch{done: make(chan struct{})}
+		queue.last, queue.isWaiting = f, true
+		go func() {
+			defer close(f.done)
+			if previous != nil {
+				<-previous.done
+			}
+			queue.mutex.Lock()
+			queue.isWaiting = false
+			queue.mutex.Unlock()
+			f.hasCaughtUp, f.err = t.fetchDifference(peerID)
+		}()
+	}
+	return queue.last
+}
+
+// fetchDifference merges every entry that the peer had at the call. After a failure it keeps the pages that have
+// arrived, whose buckets the next call then skips.
+func (t *Table) fetchDifference(peerID string) (hasCaughtUp bool, err error) {
+	state, fetched, afterKey := t.state.Load(), Entries{}, ""
+	for hasCaughtUp = true; ; {
+		ctx, cancel := context.WithTimeout(t.lifetime, pageTimeout)
+		var page *wire.UserData
+		page, err = t.node.ExchangeUserData(ctx, peerID,
+			&wire.UserData{Digest: state.Digest, BucketDigests: state.getBucketDigests(), AfterKey: afterKey})
+		cancel()
+		maps.Copy(fetched, page.GetEntries())
+		hasCaughtUp = hasCaughtUp && page.GetHasCaughtUp() // The peer can restart between two pages.
+		if page.GetAfterKey() <= afterKey {
+			return hasCaughtUp, cmp.Or(t.mergeEntries(fetched, false), err)
+		}
+		afterKey = page.AfterKey
+	}
+}
+
+// readFromPeer sends request, which is a probe, and returns once this replica has every entry that the peer had then.
+func (t *Table) readFromPeer(peerID string, request *wire.UserData) (hasCaughtUp bool, err error) {
+	ctx, cancel := context.WithTimeout(t.lifetime, peerTimeout)
+	defer cancel()
+	reply, err := t.node.ExchangeUserData(ctx, peerID, request)
+	if err != nil {
+		return false, err
+	}
+	if !reply.IsProbe || reply.Digest == request.Digest || reply.Digest == t.state.Load().Digest {
+		return reply.HasCaughtUp, t.mergeEntries(reply.Entries, false)
+	}
+	f := t.joinFetch(peerID)
+	select {
+	case <-ctx.Done():
+		return false, ctx.Err()
+	case <-f.done:
+		return reply.HasCaughtUp && f.hasCaughtUp, f.err
+	}
+}
