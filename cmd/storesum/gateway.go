@@ -33,6 +33,9 @@ import (
 
 const minTakeoverTimeout = 100 * time.Millisecond
 
+// minDiskTimeout is longer than one operation takes on a busy disk that works.
+const minDiskTimeout = 20 * time.Second
+
 type gatewayOptions struct {
 	bundleDirectory, dataDirectory string
 	listenAddress, manualClock     string
@@ -169,6 +172,9 @@ func (p *gatewayProcess) startMember(ctx context.Context) (*standby.Supervisor, 
 		return nil, fmt.Errorf("open %s: %w", p.options.dataDirectory, err)
 	}
 	p.member = standby.NewMember(epoch, p.config.ManualTime, p.startGateway)
+	monitor := &vfs.Monitor{}
+	p.config.Directory = monitor.WrapDirectory(p.config.Directory)
+	p.member.IsDiskHung = func() bool { return monitor.GetLongestWait() > max(p.options.takeoverTimeout, minDiskTimeout) }
 	p.member.SetActiveUntil(slices.MinFunc([]time.Time{activeUntil, cmp.Or(p.config.ManualTime, time.Now())},
 		time.Time.Compare))
 	p.member.StandbyHandler = server.NewStandbyHandler(server.StandbyConfig{

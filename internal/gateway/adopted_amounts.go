@@ -4,7 +4,10 @@ package gateway
 // log's records against those cells.
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/balance"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/link"
@@ -101,4 +104,15 @@ func (e *engine) describeBalanceRecord(r, sale *link.Record) {
 	case r.Kind != link.KindCancellation && !r.IsUndo && !r.IsCopy:
 		current.AddNegativeEffect(r.Day, balance.Amounts{Paid: amount})
 	}
+}
+
+// isVerifiedDayReplayed reports whether the lanes have claimed all of day but their downtimes, and the adopted version
+// had no doubt about those. Its writer then had control totals, which the replay need not repeat.
+func (e *engine) isVerifiedDayReplayed(day cell.Day) bool {
+	lanes := &e.state.Lanes
+	start, end := e.store.Calendar.GetDayBounds(day)
+	return lanes.CoveredDays.contains(day) && day >= lanes.ReplayStart && e.hasLanes(day) &&
+		!slices.ContainsFunc(e.store.Lanes, func(listed chain.Lane) bool {
+			return listed.IsExpected(day) && !lanes.Cursors[listed.ID].IncludeDowntimes().Covers(start, end)
+		})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/encoding"
+	"github.com/storesum/storesum/internal/lane"
 )
 
 func TestFailbackReopensNoClosedDay(t *testing.T) {
@@ -46,5 +47,27 @@ func TestCheckpointWithTheDayOfTimeZeroIsReadable(t *testing.T) {
 	saved, err := decodeCheckpoint(append(encoding.AppendBytes(nil, state), bytes.Repeat([]byte{0}, 3)...))
 	if err != nil || saved.state.Recovery.Quarantine.Before != 2 {
 		t.Errorf("decodeCheckpoint returns %+v, %v", saved, err)
+	}
+}
+
+func TestTotalsOfADowntimeOutlastATakeover(t *testing.T) {
+	for _, isLoss := range []bool{false, true} {
+		s := newSyncedLaneStore(t)
+		start := testStart.Add(oneDay + 15*time.Hour).UnixMilli()
+		spans := []lane.Span{{Since: start, Through: start + 600_000}}
+		if isLoss {
+			s.a.losses = spans
+		} else {
+			s.a.downtimes = spans
+		}
+		s.tradeInBothLanes(2*oneDay + 9*time.Hour)
+		s.syncAsNewProcess()
+		s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 0, 1)
+		s.syncAsNewProcess()
+		s.takeOverAt(2*oneDay + 12*time.Hour)
+		s.tradeInBothLanes(3*oneDay + 9*time.Hour)
+		if s.isFlagged(0) != isLoss || s.isFlagged(1) != isLoss {
+			t.Errorf("isLoss=%t: the unverified days are %v, and the gaps %q", isLoss, s.listUnverifiedDays(), s.formatGaps())
+		}
 	}
 }

@@ -86,7 +86,8 @@ func (e *engine) hasLaneEvidence(day cell.Day) bool {
 		return e.hasLanes(day) && e.hasLaneEvidence(firstDay)
 	}
 	_, isDeleted := e.state.Deleted[day]
-	if isDeleted || !e.isCoveredUntil(day, e.state.Lanes.LossTime) || e.cells.IsExpired(day) || e.hasOutsideSource(day) {
+	isReplayed := e.isCoveredUntil(day, e.state.Lanes.LossTime) || e.isVerifiedDayReplayed(day)
+	if isDeleted || !isReplayed || e.hasOutsideSource(day) {
 		return false
 	}
 	return !e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(day) || !e.rejected.listEntryDays().contains(day)

@@ -14,6 +14,7 @@ import (
 
 // testOutbox is one lane's outbox, in memory.
 type testOutbox struct {
+	downtimes  []lane.Span
 	laneID, id string
 	lines      []simulate.Transaction
 	since      time.Duration
@@ -51,6 +52,9 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 		header.First, header.IsRestart = report.Lane.NextSequence, false
 	}
 	header.Doubts, header.Losses = o.doubts, o.losses
+	if len(o.downtimes) > 0 {
+		header.Version, header.Except = lane.Version, o.downtimes
+	}
 	if len(o.confirmations) > 0 {
 		header.Confirmations, header.CopyCount = o.confirmations[header.First:], 2
 	}

@@ -13,16 +13,22 @@ import (
 // lateBuyers has, by ended day, up to k of the buyers whose sales have arrived since the last run.
 type lateBuyers map[cell.Day]map[basket.Shopper]bool
 
+// resolveBuyer returns the identity with which sale counts toward k, or basket.Anonymous.
+func (e *engine) resolveBuyer(sale *link.Record) basket.Shopper {
+	shopper := e.shoppers.selectCounted(sale.Shopper, e.catalog.Privacy.DistinctAnonymous)
+	if shopper == basket.Anonymous && e.catalog.Privacy.DistinctAnonymous {
+		return basket.Shopper(^sale.Sequence)
+	}
+	return shopper
+}
+
 // countLateBuyer adds the shopper of r if r is a sale of an ended day.
 func (e *engine) countLateBuyer(r *link.Record) {
 	if r.Kind != link.KindSale || r.IsDerived() || r.Time >= e.builder.releasedThrough ||
 		len(e.state.LateBuyers[r.Day]) >= e.catalog.Privacy.MinShoppers || r.Day >= e.getDay(e.builder.releasedThrough) {
 		return
 	}
-	shopper := e.shoppers.selectCounted(r.Shopper, e.catalog.Privacy.DistinctAnonymous)
-	if shopper == basket.Anonymous && e.catalog.Privacy.DistinctAnonymous {
-		shopper = basket.Shopper(^r.Sequence)
-	}
+	shopper := e.resolveBuyer(r)
 	if shopper == basket.Anonymous || r.SumLines().Cents == 0 {
 		return
 	}

@@ -39,7 +39,7 @@ func (e *engine) readSale(r *link.Record) (*link.Record, error) {
 		return nil, nil
 	case !e.isSaleDeleted(r) && !e.log.IsLost(position):
 		return e.readRecord(position)
-	case r.Kind == link.KindCancellation || e.cells.IsExpired(r.SaleDay):
+	case r.Kind == link.KindCancellation || e.cells.IsExpired(r.SaleDay) && !e.state.Recovery.mayHold(r):
 		return nil, nil
 	}
 	sale := basket.Transaction{Sequence: r.SaleSequence, Day: r.SaleDay, Slot: cell.NoSlot}

@@ -75,3 +75,36 @@ func TestLostReserveWithACancelledSaleDoesNotLeaveAlone(t *testing.T) {
 	s.closeDaysWithTotals(journal)
 	s.requireReleasedSales(3600)
 }
+
+func TestLostReserveOfAWholeHourLeavesIfItKeepsEnoughBuyers(t *testing.T) {
+	for saleCount, expectedCents := range map[int]int64{11: 3000, 10: 2000} {
+		s := newTestStore(t)
+		journal := slices.Concat(newSales("early", 20, 8*time.Hour), newSales("last", saleCount, 9*time.Hour))
+		s.advanceTo(9 * time.Hour)
+		s.send(journal...)
+		s.advanceTo(20 * time.Hour)
+		s.syncCentral()
+		s.adoptOnEmptyDisk()
+		journal = append(journal, newVoid("void", "last-0", 9*time.Hour))
+		s.send(journal...)
+		s.closeDaysWithTotals(journal)
+		s.requireReleasedSales(expectedCents)
+	}
+}
+
+func TestVoidInTheOpenHourPostsNoSaleLate(t *testing.T) {
+	for openCount, expectedRefundCents := range map[int]int64{10: 100, 11: 0} {
+		s := newTestStore(t)
+		s.advanceTo(12*time.Hour + 4*time.Minute)
+		s.send(slices.Concat(newSales("closed", 20, 11*time.Hour), newSales("open", openCount, 12*time.Hour))...)
+		s.advanceTo(12*time.Hour + 10*time.Minute)
+		s.send(newVoid("void", "open-0", 12*time.Hour+10*time.Minute))
+		s.advanceTo(oneDay + 7*time.Hour)
+		s.requireReleasedSales(3000)
+		cents := s.sumCentralDay(0)[cell.RefundCents]
+		if cents != expectedRefundCents || s.central.Summary.PostedLate != nil {
+			t.Errorf("openCount=%d: refunds are %d cents and postings %v, expected %d and none",
+				openCount, cents, s.central.Summary.PostedLate, expectedRefundCents)
+		}
+	}
+}

@@ -137,7 +137,7 @@ func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 	if hasChanged {
 		e.builder.recordedThrough = max(e.builder.recordedThrough, e.coarsenLatestTime())
 	}
-	e.needsCheckpoint = e.needsCheckpoint || len(released.Cells) > 0 || options.ClosesEarly()
+	e.needsCheckpoint = e.needsCheckpoint || len(released.Cells) > 0 || options.ClosesEarly() || released.HasReducedSales
 	e.addReleasedCaveats(&released)
 	e.lacksShopperIDs = e.buffer.LacksShopperIDs()
 	e.spillIDs()

@@ -240,7 +240,9 @@ func TestExpiredDayIsAdoptedWithItsOriginalDigest(t *testing.T) {
 		s.getRecorded().SalesCents != 900 {
 		t.Errorf("delta = %v", delta)
 	}
-	if codes := s.sendForCodes(true, newSales("a", 1, -500*oneDay)...); codes != CodeTooOld {
-		t.Errorf("codes = %q", codes)
+	codes := s.sendForCodes(true, newSales("replayed", 1, -500*oneDay)...)
+	s.settle()
+	if cents := s.getRecorded().SalesCents; codes != "" || cents != 900 {
+		t.Errorf("a replayed sale gives codes %q and %d cents, expected no rejection and 900", codes, cents)
 	}
 }

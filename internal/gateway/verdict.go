@@ -129,7 +129,7 @@ func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arriv
 // isRawDataDeleted reports whether retention can have deleted a transaction of day that is dated unixTime.
 func (e *engine) isRawDataDeleted(day cell.Day, unixTime int64) bool {
 	_, isDayDeleted := e.state.Deleted[day]
-	return isDayDeleted && unixTime <= e.state.DeletedThrough || e.cells.IsExpired(day)
+	return isDayDeleted && unixTime <= e.state.DeletedThrough
 }
 
 // isObsolete reports whether line, of a replay or a copy, counts as a duplicate because it is too old to be looked up.

@@ -29,6 +29,8 @@ type Cursor struct {
 	// Losses are those of the last claim, and Pending those of the last batch.
 	Losses  []Span `json:"losses,omitempty"`
 	Pending []Span `json:"pending,omitempty"`
+	// Downtimes are those of the last claim, if its sender tells them from losses. The lane confirmed nothing in them.
+	Downtimes []Span `json:"downtimes,omitempty"`
 	// IsAhead is set while the last claim exceeds the gateway's clock, although it is no sign-off. See LimitClaim.
 	IsAhead bool `json:"is_ahead,omitempty"`
 	// IsSignedOff is set while the time after ClaimTime is covered by a sign-off.
@@ -84,7 +86,10 @@ func (c Cursor) Advance(header Header, lineCount int, now time.Time) Cursor {
 	}
 	if !header.Through.IsZero() {
 		claim := Span{header.Since.UnixMilli(), min(header.Through.UnixMilli(), now.Add(MaxSignOff).UnixMilli())}
-		c.ClaimTime, c.Losses = now.UnixMilli(), header.Losses
+		c.ClaimTime, c.Losses, c.Downtimes = now.UnixMilli(), header.Losses, nil
+		if header.Version >= Version {
+			c.Downtimes = header.Except
+		}
 		if claim.Through > c.ClaimTime {
 			c.IsSignedOff = header.IsSignOff || header.Version < Version
 			c.IsAhead = !c.IsSignedOff
@@ -111,6 +116,15 @@ func (c Cursor) LimitClaim(now time.Time) Cursor {
 func (c Cursor) EndSignOff(end int64) Cursor {
 	if c.IsSignedOff {
 		c.Spans, c.IsSignedOff = CutSpans(c.Spans, max(end, c.ClaimTime)), false
+	}
+	return c
+}
+
+// IncludeDowntimes returns c with its downtimes as claimed time.
+func (c Cursor) IncludeDowntimes() Cursor {
+	if len(c.Spans) > 0 {
+		downtimes := subtractSpans(c.Downtimes, slices.Concat(c.Losses, c.Pending))
+		c.Spans = JoinSpans(slices.Concat(c.Spans, downtimes), math.MaxInt)
 	}
 	return c
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// IsExpired reports whether day was adopted with its hours summed. Its cells can be sent but not changed.
+// IsExpired reports whether day was adopted with its hours summed. Only its day cell can still change.
 func (s *Store) IsExpired(day cell.Day) bool { return s.digestOffsets[day] != 0 }
 
 // Adopt replaces whole days with the blocks of central, at version. It returns crdt.ErrDiverged or crdt.ErrInvalid,

@@ -41,7 +41,7 @@ type Store interface {
 	MayBeAdopted(r *Record) bool
 	// MayBeReplayed reports whether r may be adopted, and an outbox supplies it to every disk.
 	MayBeReplayed(r *Record) bool
-	// IsExpired reports whether the hourly cells of day are gone, so that no refund can revise them.
+	// IsExpired reports whether the hourly cells of day are gone, so that no new refund can revise them.
 	IsExpired(day cell.Day) bool
 	// ListWaitingVoidTimes returns the times, in Unix seconds, of the unsaved voids that wait for originalID.
 	ListWaitingVoidTimes(originalID string) []int64

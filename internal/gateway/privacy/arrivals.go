@@ -30,6 +30,7 @@ type arrivalQueue struct {
 // AddSale, AddReturn, AddVoid, CancelSale and GetPendingCount, while another calls AppendSnapshot or, if options is not
 // nil, Run with those options. The second goroutine sees the Buffer as it is now.
 func (b *Buffer) DeferArrivals(options *RunOptions) {
+	b.removeCancelledSales()
 	queue := &arrivalQueue{initialPendingCount: b.countPending()}
 	var planned *run
 	if options != nil {
@@ -70,7 +71,8 @@ func (b *Buffer) canCancel(sequence uint64) bool {
 		return found
 	}
 	index, isPending := b.findSale(sequence)
-	return isPending && !b.sales[index].isPartlyReleased
+	return isPending && !b.cancelledSales[sequence] && !b.sales[index].isPartlyReleased &&
+		!b.isNeededInReserve(&b.sales[index])
 }
 
 // GetPendingCount returns, in constant time, the number of pending transactions and linked return lines.
@@ -81,4 +83,6 @@ func (b *Buffer) GetPendingCount() int {
 	return b.countPending()
 }
 
-func (b *Buffer) countPending() int { return len(b.sales) + len(b.others) + len(b.linkedRefunds) }
+func (b *Buffer) countPending() int {
+	return len(b.sales) - len(b.cancelledSales) + len(b.others) + len(b.linkedRefunds)
+}

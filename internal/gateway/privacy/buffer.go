@@ -22,6 +22,8 @@ type Buffer struct {
 	calendar calendar.Calendar
 
 	sales []entry // Ascending by sequence.
+	// cancelledSales has the sequences of those that removeCancelledSales has yet to remove.
+	cancelledSales map[uint64]bool
 	// others holds unlinked returns, adjustments and the sums of expired transactions.
 	others        []entry
 	linkedRefunds []linkedRefund
@@ -48,6 +50,8 @@ type Buffer struct {
 	reservedHours     []int64
 	minorAwaitingDays []cell.Day
 	isLastRunSettle   bool
+	// reserveBuyers is in no snapshot either. Without it, a cancellation can only cause a late posting.
+	reserveBuyers reserveBuyers
 	// replayedReserves belongs to SetReplayedReserves.
 	replayedReserves []cell.Day
 	// isSettled is set from a settle until the next transaction.
@@ -118,7 +122,7 @@ func (e *entry) reduceToTotal() {
 func NewBuffer(catalog *chain.Catalog, store chain.StoreCode) *Buffer {
 	b := &Buffer{
 		routes: map[hour][]route{}, unbookedRefunds: map[cell.Day]basket.Amount{},
-		postings: postings{}, postedCounts: map[cell.Day]int64{},
+		postings: postings{}, postedCounts: map[cell.Day]int64{}, cancelledSales: map[uint64]bool{},
 	}
 	b.SetCatalog(catalog, store)
 	return b
@@ -178,8 +182,9 @@ func (b *Buffer) AddVoid(void, original *basket.Transaction) {
 	b.AddReturn(&refund, original)
 }
 
-// CancelSale removes original and reports true if nothing of it has been released, its footfall included, and no run
-// in progress can release it. Pending returns of it become unlinked. The caller passes each sale at most once.
+// CancelSale removes original and reports true if nothing of it has been released, its footfall included, no run
+// in progress can release it, and no reserve needs it. Pending returns of it become unlinked. The caller passes each
+// sale at most once.
 func (b *Buffer) CancelSale(original *basket.Transaction) (isCancelled bool) {
 	if !b.canCancel(original.Sequence) {
 		return false
@@ -198,6 +203,7 @@ func (b *Buffer) applyArrival(added *arrival) {
 		}
 		b.lastSequence, b.lastReceivedAt = added.sequence, added.receivedAt
 		b.sales = append(b.sales, added.entry)
+		b.addReserveCents(&added.entry, added.sumCents())
 	case returnArrival:
 		b.lastReceivedAt = added.receivedAt
 		b.linkedRefunds = append(b.linkedRefunds, added.linkedRefunds...)
@@ -206,8 +212,17 @@ func (b *Buffer) applyArrival(added *arrival) {
 		}
 	case cancellationArrival:
 		index, _ := b.findSale(added.sequence)
-		b.sales = slices.Delete(b.sales, index, index+1)
-		b.unlinkRefunds(added.sequence)
+		b.addReserveCents(&b.sales[index], -b.sales[index].sumCents())
+		b.cancelledSales[added.sequence] = true
+	}
+}
+
+// removeCancelledSales precedes each use of the pending lists, so that any number of cancellations cost one pass.
+func (b *Buffer) removeCancelledSales() {
+	if len(b.cancelledSales) > 0 {
+		b.sales = slices.DeleteFunc(b.sales, func(sale entry) bool { return b.cancelledSales[sale.sequence] })
+		b.unlinkRefunds()
+		b.cancelledSales = map[uint64]bool{}
 	}
 }
 
@@ -219,6 +234,7 @@ func (b *Buffer) findSale(sequence uint64) (index int, isPending bool) {
 
 // iterateEntries yields every pending entry.
 func (b *Buffer) iterateEntries(yield func(*entry) bool) {
+	b.removeCancelledSales()
 	for _, entries := range [][]entry{b.sales, b.others} {
 		for index := range entries {
 			if !yield(&entries[index]) {

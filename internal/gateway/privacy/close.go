@@ -10,7 +10,8 @@ import (
 
 // carryover holds the sales that their own closed days could not release, on their way to a later day.
 type carryover struct {
-	items []item
+	// remainders has those of the days that passed them on. A store without shopper ids passes on every sale.
+	remainders [][]item
 	// sums keeps the count linear in the lines, however many days they pass.
 	sums shopperSums
 }
@@ -19,11 +20,15 @@ func (c *carryover) addItems(items []item) {
 	if c.sums == nil {
 		c.sums = shopperSums{}
 	}
-	c.items = append(c.items, items...)
+	if len(items) > 0 {
+		c.remainders = append(c.remainders, items)
+	}
 	for _, i := range items {
 		c.sums[i.entry.shopperIndex] += i.line.Cents
 	}
 }
+
+func (c *carryover) listItems() []item { return slices.Concat(c.remainders...) }
 
 // releaseSales releases each day's sales, oldest first. An open day keeps a reserve. A final day books its remainder in
 // its day cell, or else passes it on to the next day that closes with k shoppers.
@@ -31,7 +36,7 @@ func (r *run) releaseSales() {
 	plans := r.planDays(false)
 	r.unfoldFinalDays(plans)
 	var carried carryover
-	r.postingDays, r.reservedHours = nil, nil
+	r.postingDays, r.reservedHours, r.reserveBuyers = nil, nil, reserveBuyers{}
 	for _, plan := range plans {
 		switch {
 		case !r.isFinal(plan.day):
@@ -49,7 +54,7 @@ func (r *run) releaseSales() {
 			carried.addItems(plan.remainder)
 		}
 	}
-	if r.IsSettle && len(carried.items) > 0 {
+	if r.IsSettle && len(carried.remainders) > 0 {
 		plans = r.bookOnNearestDay(plans, carried)
 	}
 	for _, plan := range plans {
@@ -71,6 +76,7 @@ func (r *run) holdReserve(plan *dayPlan) {
 		return cmp.Or(r.getHourStart(b.key).Compare(r.getHourStart(a.key)), r.compareSizes(a, b))
 	})
 	plan.parts = others
+	r.trackOpenBuyers(plan, slices.Concat(plan.remainder, listPartItems(reserve)))
 	for _, p := range slices.Backward(reserve) {
 		if p.key.Slot != cell.NoSlot {
 			r.reservedHours = append(r.reservedHours, r.getHourStart(p.key).Unix())
@@ -92,23 +98,23 @@ func (r *run) getHourStart(key cell.Key) time.Time {
 // k shoppers. If they cannot reach k, and no forced release lets the day's cells cover them, it reports false and
 // changes nothing.
 func (r *run) bookRemainder(plan *dayPlan, posted carryover) bool {
-	if len(plan.remainder)+len(posted.items) == 0 {
+	if len(plan.remainder)+len(posted.remainders) == 0 {
 		return true
 	}
 	r.shoppers.countSums(posted.sums)
 	r.shoppers.addItems(plan.remainder)
 	if r.shoppers.count < r.minShoppers && slices.Contains(r.replayedReserves, plan.day) {
-		reserve := &lineGroup{getDayKey(plan.day), slices.Concat(posted.items, plan.remainder), r.minShoppers, true}
+		reserve := &lineGroup{getDayKey(plan.day), slices.Concat(posted.listItems(), plan.remainder), r.minShoppers, true}
 		plan.parts, plan.remainder = append(plan.parts, reserve), nil
 		return true
 	}
 	absorbed, others := r.takeParts(plan.parts, r.compareSizes)
 	switch {
 	case r.shoppers.count >= r.minShoppers:
-		items := slices.Concat(posted.items, plan.remainder, listPartItems(absorbed))
+		items := slices.Concat(posted.listItems(), plan.remainder, listPartItems(absorbed))
 		plan.parts = append(others, r.newPart(getDayKey(plan.day), items))
 	case r.isForced && (len(plan.parts) > 0 || r.hasSales(plan.day)):
-		plan.forced = slices.Concat(plan.forced, posted.items, plan.remainder)
+		plan.forced = slices.Concat(plan.forced, posted.listItems(), plan.remainder)
 	default:
 		return false
 	}

@@ -30,7 +30,7 @@ func (r *run) bookOnNearestDay(plans []*dayPlan, carried carryover) []*dayPlan {
 	for _, plan := range plans {
 		byDay[plan.day] = plan
 	}
-	lastDay := carried.items[len(carried.items)-1].entry.day
+	lastDay := carried.remainders[len(carried.remainders)-1][0].entry.day
 	day, found := findNearestDay(slices.Sorted(maps.Keys(byDay)), lastDay, func(day cell.Day) bool {
 		return len(byDay[day].parts) > 0 || r.hasSales(day)
 	})
@@ -51,7 +51,7 @@ func (r *run) bookInSpanCell(carried carryover) {
 	for _, day := range slices.Backward(r.cells.listDays()) {
 		for _, c := range r.cells.listCells(day) {
 			if c.View == cell.ViewPartition && c.Span > 0 && c.Values[cell.Footfall] != 0 {
-				r.releasePart(r.newPart(c.Key, carried.items))
+				r.releasePart(r.newPart(c.Key, carried.listItems()))
 				return
 			}
 		}

@@ -32,13 +32,13 @@ func (l *linkedRefund) toUnlinked() entry {
 	return unlinked
 }
 
-// unlinkRefunds turns the pending refunds of a cancelled sale into unlinked returns.
-func (b *Buffer) unlinkRefunds(saleSequence uint64) {
+// unlinkRefunds turns the pending refunds of the cancelled sales into unlinked returns.
+func (b *Buffer) unlinkRefunds() {
 	b.linkedRefunds = slices.DeleteFunc(b.linkedRefunds, func(refund linkedRefund) bool {
-		if refund.saleSequence == saleSequence {
+		if b.cancelledSales[refund.saleSequence] {
 			b.others = append(b.others, refund.toUnlinked())
 		}
-		return refund.saleSequence == saleSequence
+		return b.cancelledSales[refund.saleSequence]
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 // Prune discards the detail of the days before day, the start of the correction window, which bounds the Buffer's
 // size. It keeps the routes that a pending return needs.
 func (b *Buffer) Prune(day cell.Day) {
+	b.removeCancelledSales()
 	isNeeded := map[hour]bool{}
 	for _, refund := range b.linkedRefunds {
 		isNeeded[refund.sold] = true
@@ -51,6 +52,37 @@ func (b *Buffer) sumExpiredEntries(day cell.Day) {
 	}
 	b.sales = slices.DeleteFunc(b.sales, isExpired)
 	b.others = append(slices.DeleteFunc(b.others, isExpired), sums...)
+}
+
+// maxAnonymousLineCount bounds the lines that closed days keep for anonymous sales: about three days of a large store.
+const maxAnonymousLineCount = 400_000
+
+// reduceAnonymousSales keeps only the totals of such sales, oldest day first, while they exceed that bound. Only late
+// shoppers or privacy.anonymous_baskets=distinct can still release them, and then in their day cells.
+func (r *run) reduceAnonymousSales() (hasReduced bool) {
+	isReducible := func(sale *entry) bool {
+		return sale.slot != cell.NoSlot && !sale.isPartlyReleased && r.closed.contains(sale.day) && !r.isArriving(sale.day) &&
+			r.resolveShopper(sale.shopper, sale.sequence) == basket.Anonymous
+	}
+	lineCounts, excess := map[cell.Day]int{}, -maxAnonymousLineCount
+	for index := range r.sales {
+		if sale := &r.sales[index]; isReducible(sale) {
+			lineCounts[sale.day], excess = lineCounts[sale.day]+len(sale.lines), excess+len(sale.lines)
+		}
+	}
+	if excess <= 0 {
+		return false
+	}
+	var lastDay cell.Day
+	for days := slices.Sorted(maps.Keys(lineCounts)); excess > 0; days = days[1:] {
+		lastDay, excess = days[0], excess-lineCounts[days[0]]
+	}
+	for index := range r.sales {
+		if sale := &r.sales[index]; sale.day <= lastDay && isReducible(sale) {
+			sale.reduceToTotal()
+		}
+	}
+	return true
 }
 
 // GetEarliestPendingDay returns the first business date that a pending transaction, or the sale that it refunds, is

@@ -22,6 +22,7 @@ var ErrMalformedSnapshot = errors.New("malformed fold snapshot")
 // AppendSnapshot appends the whole state of the Buffer (docs/internals/formats/fold-snapshot.md). The result holds
 // shopper hashes and withheld amounts, and has no checksum of its own.
 func (b *Buffer) AppendSnapshot(output []byte) []byte {
+	b.removeCancelledSales()
 	c := &snapshotCodec{Buffer: b, version: snapshotVersion, output: append(output, snapshotVersion)}
 	c.codeBuffer()
 	return c.output

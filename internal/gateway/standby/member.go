@@ -22,7 +22,9 @@ type Service struct {
 type Member struct {
 	// StandbyHandler serves the requests while no service runs. It must be set before the first.
 	StandbyHandler http.Handler
-	start          func(ctx context.Context, manualTime time.Time) (*Service, error)
+	// IsDiskHung may be nil, and must not block. It counts in either role, since a service cannot stop on a hung disk.
+	IsDiskHung func() bool
+	start      func(ctx context.Context, manualTime time.Time) (*Service, error)
 
 	mutex           sync.Mutex
 	service         *Service
@@ -57,7 +59,9 @@ func (m *Member) GetState() State {
 		m.isRefreshing = true
 		go m.refreshState(m.service)
 	}
-	return m.state
+	state := m.state
+	state.IsFailing = state.IsFailing || m.IsDiskHung != nil && m.IsDiskHung()
+	return state
 }
 
 func (m *Member) refreshState(service *Service) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/storesum/storesum/internal/vfs"
 )
 
 func TestPartitionRunsBothServicesAndItsEndStopsOne(t *testing.T) {
@@ -52,4 +54,46 @@ func TestSupervisorRefusesItselfAsPeer(t *testing.T) {
 	if err := (Supervisor{member, fetchPeer, time.Minute, slog.New(slog.DiscardHandler)}).Run(t.Context()); err == nil {
 		t.Error("Run returned nil, expected an error about --peer")
 	}
+}
+
+func TestStandbyTakesOverFromAHungDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isHung atomic.Bool
+		monitor := &vfs.Monitor{}
+		directory := monitor.WrapDirectory(hungDirectory{isHung: &isHung, done: t.Context().Done()})
+		start := func(context.Context, time.Time) (*Service, error) {
+			readState := func() State { return State{Epoch: 2, IsFailing: directory.Sync() != nil} }
+			return &Service{ReadState: readState, Stop: directory.Sync}, nil
+		}
+		startHealthy := func(context.Context, time.Time) (*Service, error) {
+			return &Service{ReadState: func() State { return State{} }, Stop: func() error { return nil }}, nil
+		}
+		members := []*Member{NewMember(2, time.Time{}, start), NewMember(1, time.Time{}, startHealthy)}
+		members[0].IsDiskHung = func() bool { return monitor.GetLongestWait() > time.Minute }
+		for index, member := range members {
+			fetchPeer := func(ctx context.Context) (*State, error) { return new(members[1-index].GetState()), ctx.Err() }
+			go func() { _ = Supervisor{member, fetchPeer, time.Minute, slog.New(slog.DiscardHandler)}.Run(t.Context()) }()
+		}
+		for _, expected := range []Role{Standby, Active} {
+			time.Sleep(5 * time.Minute)
+			if role := members[1].GetState().Role; role != expected {
+				t.Fatalf("isHung=%t: the peer's role is %s, expected %s", isHung.Load(), role, expected)
+			}
+			isHung.Store(true)
+		}
+	})
+}
+
+// hungDirectory blocks in Sync, while isHung is set, until done is closed.
+type hungDirectory struct {
+	vfs.Directory
+	isHung *atomic.Bool
+	done   <-chan struct{}
+}
+
+func (d hungDirectory) Sync() error {
+	if d.isHung.Load() {
+		<-d.done
+	}
+	return nil
 }
