@@ -24,6 +24,8 @@ const (
 	providerTimeout = 5 * time.Second
 	// discoveryLifetime bounds how long a key that a responding provider has withdrawn verifies new tokens.
 	discoveryLifetime = time.Hour
+	// discoveryRetryDelay bounds how often tokens wait for a provider that is down.
+	discoveryRetryDelay = time.Minute
 	// These limit each client's calls of the provider, which requests without a valid token can cause.
 	callsPerSecond = 20
 	callBurst      = 200
@@ -88,28 +90,26 @@ func newProviderError(err error) error {
 	return refusal.New(refusal.Unavailable, "the identity provider is unavailable: %.300v", err)
 }
 
-// getProvider waits only for the first discovery of issuer. A failed refresh keeps the earlier keys.
+// getProvider waits for a discovery that is due. A failed one keeps the earlier keys.
 func (s *Service) getProvider(issuer string) (*provider, error) {
 	cached := s.discovered.Load()
 	isCached := cached != nil && cached.issuer == issuer
 	if isCached && time.Now().Before(cached.refreshTime) {
 		return cached, nil
 	}
-	results := s.discovery.DoChan(issuer, func() (any, error) {
+	result, err, _ := s.discovery.Do(issuer, func() (any, error) {
 		found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), s.keyClient), issuer)
-		if err != nil {
-			return nil, newProviderError(err)
-		}
 		discovered := &provider{found, issuer, time.Now().Add(discoveryLifetime)}
+		if err != nil && !isCached {
+			return nil, newProviderError(err)
+		} else if err != nil {
+			discovered = &provider{cached.Provider, issuer, time.Now().Add(discoveryRetryDelay)}
+		}
 		s.discovered.Store(discovered)
 		return discovered, nil
 	})
-	if isCached {
-		return cached, nil
-	}
-	result := <-results
-	discovered, _ := result.Val.(*provider)
-	return discovered, result.Err
+	discovered, _ := result.(*provider)
+	return discovered, err
 }
 
 // VerifyToken returns the identity in a session token, which may have expired, or in an access token of the provider.
