@@ -77,6 +77,8 @@ The same holds for removing `anonymous_baskets: distinct`. Every cell meets the 
 - **Cause:** The gateway cannot know of the edit, and a fold is final once it is saved.
 - **Considered, and not built:** Folding the unacked days again at the reconnection. The gateway cannot tell which unacked versions an aggregator or the admin token has seen,
   and two folds of one hour can differ by a single basket, which is a worse leak. Not folding while offline would end the local totals and cells of a store without a link.
+- **A second reading, with nothing built:** Merging the unsent cells discloses nothing, but the gateway keeps no count of a sum's distinct shoppers, and a day under the new threshold would have to be withheld again.
+  Remote callers now get no unacked cell, so a second fold is safe for versions that were never sent. That needs a durable mark before each send, and the cells and fold state as of the last sent version, which the gateway overwrites.
 - **Test:** `TestOfflineStoreSendsNoCellUnderARaisedThreshold` is expected to fail.
 
 ## One person counts as several shoppers
