@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/gateway"
@@ -185,24 +186,11 @@ func (p *gatewayProcess) startMember(ctx context.Context) (*standby.Supervisor, 
 	peer := standby.Peer{
 		URL: peerURL.JoinPath("v1", "role").String(), POSToken: p.bundle.POSToken, Client: &http.Client{Transport: transport},
 	}
-	go p.renewAsStandby(ctx)
+	catalogSource := client.NewGateway(p.options.peerURL, p.bundle.AdminToken, client.WithTLS(p.bundle.BuildPeerTLS()))
+	go p.renewer.FollowPeer(ctx, catalogSource, func() bool { return p.member.GetState().Role == standby.Standby })
 	return &standby.Supervisor{
 		Member: p.member, FetchPeer: peer.FetchState, Timeout: p.options.takeoverTimeout, Logger: p.config.Logger,
 	}, nil
-}
-
-// renewAsStandby uses the machine's own clock, since a standby hears from no aggregator.
-func (p *gatewayProcess) renewAsStandby(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-time.After(time.Hour):
-			if p.member.GetState().Role == standby.Standby {
-				p.renewer.ObserveCentralTime(now)
-			}
-		}
-	}
 }
 
 func (p *gatewayProcess) registerMetrics() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -44,10 +45,12 @@ func NewRenewer(
 	return r
 }
 
-// SetCatalog starts a renewal if catalog gives the store a new host.
+// SetCatalog starts a renewal if catalog gives the store a new host, or revokes its certificate's issuer.
 func (r *Renewer) SetCatalog(catalog *chain.Catalog) {
 	r.catalog.Store(catalog)
-	if r.isRenewalDue(time.Time{}) {
+	if slices.Contains(catalog.RevokedSerials, r.bundle.GetIdentity().IssuerSerial) {
+		r.HandleRevocation()
+	} else if r.isRenewalDue(time.Time{}) {
 		r.triggerRenewal()
 	}
 }
