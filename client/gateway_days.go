@@ -101,6 +101,8 @@ type RecordedTransaction struct {
 	// Units and AmountCents sum the lines of a sale or return, and are 0 for a void.
 	Units       int64 `json:"units"`
 	AmountCents int64 `json:"amount_cents"`
+	// OwnRefundCents sums the lines of a void whose original was unknown at its arrival.
+	OwnRefundCents int64 `json:"own_refund_cents,omitempty"`
 	// HasDerivedID is set if an import of CSV or POSLog has derived ID.
 	HasDerivedID bool `json:"derived_id,omitempty"`
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -70,6 +69,8 @@ type CloseOptions struct {
 	// ForcesRun makes a remote close run a release even if it changes nothing, as an import of closed days needs. That
 	// shows when a late sale arrives, so it is for the admin token only.
 	ForcesRun bool
+	// AssertedDays have totals that are an import's own sums.
+	AssertedDays []cell.Day
 }
 
 // CloseDay is CloseDays for one day.
@@ -84,7 +85,7 @@ func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals, options CloseOpti
 func (g *Gateway) CloseDays(totals map[cell.Day]ControlTotals, options CloseOptions) (map[cell.Day]DayClose, error) {
 	days, results := slices.Sorted(maps.Keys(totals)), map[cell.Day]DayClose{}
 	version, err := g.updateState(func(e *engine) error {
-		comparedDays, err := e.prepareCloses(days, totals, options.IsCallerLocal)
+		comparedDays, err := e.prepareCloses(days, totals, options)
 		isOpen := func(day cell.Day) bool { return !e.buffer.HasClosed(day) }
 		switch {
 		case err != nil:
@@ -121,8 +122,9 @@ func (g *Gateway) CloseDays(totals map[cell.Day]ControlTotals, options CloseOpti
 // prepareCloses stores the sent totals of days, and returns the days whose totals the caller may have compared now. A
 // refusal is not rolled back, so every check precedes the first change.
 func (e *engine) prepareCloses(
-	days []cell.Day, sent map[cell.Day]ControlTotals, isCallerLocal bool,
+	days []cell.Day, sent map[cell.Day]ControlTotals, options CloseOptions,
 ) (comparedDays daySet, err error) {
+	isCallerLocal, asserted := options.IsCallerLocal, map[cell.Day]ControlTotals{}
 	now := e.clock.readTime().now
 	today, changed := e.getDay(now.Unix()), map[cell.Day]ControlTotals{}
 	for _, day := range days {
@@ -130,11 +132,9 @@ func (e *engine) prepareCloses(
 			return nil, refusal.New(refusal.Conflict, "business day %s ends at %s, and the gateway's clock shows %s",
 				day, dayEnd.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 		}
-		earlier, totals := e.state.ControlTotals[day], sent[day]
-		totals = ControlTotals{cmp.Or(totals.SalesCents, earlier.SalesCents),
-			cmp.Or(totals.RefundCents, earlier.RefundCents), cmp.Or(totals.Footfall, earlier.Footfall),
-			cmp.Or(totals.TransactionCount, earlier.TransactionCount)}
-		if reflect.DeepEqual(totals, earlier) {
+		var totals ControlTotals
+		totals, asserted[day] = e.mergeTotals(day, sent[day], slices.Contains(options.AssertedDays, day))
+		if reflect.DeepEqual(totals, e.state.ControlTotals[day]) {
 			continue
 		}
 		if err := e.state.RemoteTotals.checkLimit(today, day); err != nil && !isCallerLocal {
@@ -143,7 +143,9 @@ func (e *engine) prepareCloses(
 		changed[day] = totals
 	}
 	maps.Copy(e.state.ControlTotals, changed)
+	e.extendRecordingByZeros()
 	for _, day := range days {
+		e.state.setAssertedTotals(day, asserted[day])
 		_, isChanged := changed[day]
 		_, hasTotals := e.state.ControlTotals[day]
 		if isCallerLocal || hasTotals && e.state.RemoteTotals.countComparison(today, day, isChanged) {

@@ -14,6 +14,8 @@ type importState struct {
 	DerivedDays map[cell.Day]derivedDay `json:"derived_days,omitempty"`
 	// RevisedDays has each imported day that is unverified or differs, with the other days that its refunds have changed.
 	RevisedDays map[cell.Day]daySet `json:"revised_days,omitempty"`
+	// AssertedTotals has the fields of each day's control totals that no till has stated.
+	AssertedTotals map[cell.Day]ControlTotals `json:"asserted_totals,omitempty"`
 }
 
 // watchRevisedDays makes noteRevisedDays follow the later transactions of days.

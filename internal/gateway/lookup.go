@@ -56,6 +56,8 @@ type RecordedTransaction struct {
 	// Units and AmountCents sum the lines of a sale or return, and are 0 for a void.
 	Units       int64 `json:"units"`
 	AmountCents int64 `json:"amount_cents"`
+	// OwnRefundCents sums the lines of a void whose original was unknown at its arrival.
+	OwnRefundCents int64 `json:"own_refund_cents,omitempty"`
 	// HasDerivedID is set if an import has derived ID.
 	HasDerivedID bool `json:"derived_id,omitempty"`
 }
@@ -112,6 +114,9 @@ func describeRecord(r *link.Record) RecordedTransaction {
 		described.Type = pos.Return
 	default:
 		described.Type, described.Units, described.AmountCents = pos.Void, 0, 0
+		if r.HasOwnLines() {
+			described.OwnRefundCents = sum.Cents
+		}
 	}
 	return described
 }

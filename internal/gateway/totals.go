@@ -119,7 +119,7 @@ func (t dayTotals) listReports() []tillTotals {
 
 // listTillTotals returns each report under each way to count voids. A till counts the voids of the same day's sales all
 // as cancellations or all as refunds. It counts the voids of earlier days' sales as refunds or not at all, and those of
-// earlier days' returns as negative refunds or not at all.
+// earlier days' returns as negative refunds or not at all. A void of an unknown id can be of either kind of day.
 func (t dayTotals) listTillTotals() (candidates []tillTotals) {
 	sameDay := t.Cancellations
 	sameDay.add(t.LaterCancellations.negate())
@@ -127,7 +127,9 @@ func (t dayTotals) listTillTotals() (candidates []tillTotals) {
 	for _, shift := range []voidTotals{{}, sameDay, t.RefundedVoids.negate()} {
 		for _, report := range reports {
 			report.sales.add(shift)
-			for _, earlierCents := range []int64{0, t.CancelledEarlierCents, -t.RefundedEarlierCents} {
+			for _, earlierCents := range []int64{
+				0, t.CancelledEarlierCents, -t.RefundedEarlierCents, t.UnlinkedVoids.Cents - t.RefundedEarlierCents,
+			} {
 				refundCents := report.refundCents + shift.Cents + earlierCents
 				candidates = append(candidates,
 					tillTotals{report.sales, refundCents}, tillTotals{report.sales, refundCents - t.ReversedEarlierCents})

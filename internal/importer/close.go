@@ -31,12 +31,16 @@ func (s *sender) closeDays(ctx context.Context, days []cell.Day, totals map[cell
 
 // closeBatch adds the gateway's comparisons to the report. For a day without totals, it compares any earlier ones.
 func (s *sender) closeBatch(ctx context.Context, days []cell.Day, totals map[cell.Day]dayreport.Totals) error {
-	sent := map[cell.Day]dayreport.Totals{}
+	sent, assertedDays := map[cell.Day]dayreport.Totals{}, []cell.Day{}
 	for _, day := range days {
 		sent[day] = maps.Collect(maps.All(totals[day]))
+		if totals[day] != nil && s.statedTotals[day] == nil {
+			assertedDays = append(assertedDays, day)
+		}
 	}
 	var reply struct{ Days map[cell.Day]Mismatch }
-	if err := s.callGateway(ctx, http.MethodPost, "/v1/days/close", map[string]any{"days": sent}, &reply); err != nil {
+	request := map[string]any{"days": sent, "asserted": assertedDays}
+	if err := s.callGateway(ctx, http.MethodPost, "/v1/days/close", request, &reply); err != nil {
 		return err
 	}
 	for _, day := range days {

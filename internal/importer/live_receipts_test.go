@@ -114,3 +114,23 @@ func TestUnverifiedRefundMakesItsSalesDayUnverified(t *testing.T) {
 		s.checkExactness("2027-01-04", true)
 	}
 }
+
+func TestTrustedFilesNeverReplaceTheTillsTotals(t *testing.T) {
+	s, half := newTestStore(t, testCatalog), journalHeader+repeatRow(journalRow, 10, 5)
+	s.withTrust().checkImport("6000", "", journalMapping, half)
+	s.closeDay("2027-01-04", map[string]int{"sales_cents": 14500, "refund_cents": 0})
+	s.withTrust().checkImport("6000 2027-01-04", "2027-01-04", journalMapping, half)
+	s.withTotals("2027-01-04,14500,0,10,").checkImport("14500", "", journalMapping,
+		journalHeader+repeatRow(journalRow, 10, 10))
+	s.checkExactness("2027-01-04", true)
+}
+
+func TestVoidOfAnUnknownIDIsARefundInEverySum(t *testing.T) {
+	const unknownVoid = `{"id":"v","type":"void","original_id":"unknown","time":"2027-01-05T15:00:00Z",` +
+		`"lines":[{"category":"milk","units":1,"amount_cents":700}]}` + "\n"
+	s := newTestStore(t, testCatalog)
+	s.withTrust().checkImport("14500", "", journalMapping, repeatRow(liveSale, 10, 10))
+	s.withTrust().checkImport("12800", "", journalMapping, unknownVoid+liveVoid)
+	s.withTotals("2027-01-05,2000,700,1,3").checkImport("14800", "", journalMapping,
+		strings.Replace(repeatRow(liveSale, 20, 1), "01-04", "01-05", 1))
+}

@@ -85,6 +85,7 @@ paths:
                         original_id: {type: string, description: Empty for a sale or an unlinked return.}
                         units: {type: integer, description: The sum of the lines; 0 for a void.}
                         amount_cents: {type: integer, description: The sum of the lines; 0 for a void.}
+                        own_refund_cents: {type: integer, description: The sum of the lines of a void whose original was unknown at its arrival.}
                         derived_id: {type: boolean, description: An import has derived the id.}
         default: {$ref: "#/components/responses/Error"}
   /v1/days/{date}/close:
@@ -119,6 +120,7 @@ paths:
               required: [days]
               properties:
                 days: {type: object, description: By date., additionalProperties: {$ref: "#/components/schemas/ControlTotals"}}
+                asserted: {type: array, items: {type: string, format: date}, description: "The dates whose totals are an import's own sums. They never replace other totals, and any others replace them."}
       responses:
         "200":
           description: The days are closed.

@@ -64,7 +64,8 @@ func (s *server) buildCloseOptions(request *http.Request) gateway.CloseOptions {
 
 func (s *server) postCloses(writer http.ResponseWriter, request *http.Request) (any, error) {
 	var body struct {
-		Days map[cell.Day]gateway.ControlTotals `json:"days"`
+		Days     map[cell.Day]gateway.ControlTotals `json:"days"`
+		Asserted []cell.Day                         `json:"asserted"`
 	}
 	if err := httpapi.DecodeJSON(writer, request, maxCommandBytes, &body); err != nil {
 		return nil, err
@@ -72,7 +73,9 @@ func (s *server) postCloses(writer http.ResponseWriter, request *http.Request) (
 	if len(body.Days) == 0 {
 		return nil, httpapi.NewInvalidError("days is empty; map each date to its control totals, or to {}")
 	}
-	results, err := s.Gateway.CloseDays(body.Days, s.buildCloseOptions(request))
+	options := s.buildCloseOptions(request)
+	options.AssertedDays = body.Asserted
+	results, err := s.Gateway.CloseDays(body.Days, options)
 	return map[string]any{"days": results}, err
 }
 

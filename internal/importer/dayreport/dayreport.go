@@ -113,7 +113,7 @@ func SumDays(transactions []client.RecordedTransaction, getDay func(time.Time) c
 		if t.Type == client.TypeSale {
 			own.gross = own.gross.add(sums{salesCents: t.AmountCents, footfall: 1}, 1)
 		} else if t.Type == client.TypeReturn || !isVoided[*t.OriginalID] { // A void of an unknown id returns its lines.
-			own.gross.refundCents += t.AmountCents
+			own.gross.refundCents += t.AmountCents + t.OwnRefundCents
 		}
 		own.TransactionCount++
 		days[day] = own
