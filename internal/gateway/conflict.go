@@ -63,16 +63,6 @@ func (l *rejectedList) listConflictTimes(id string) []int64 {
 	return times
 }
 
-// findRenamed returns the record that saved transaction under its id with a suffix, or nil.
-func (e *engine) findRenamed(transaction *pos.Transaction) (*link.Record, error) {
-	renamed, err := e.links.ListRenamed(transaction.ID)
-	index := slices.IndexFunc(renamed, func(r *link.Record) bool { return e.shoppers.hasSameContent(r, *transaction) })
-	if index < 0 {
-		return nil, err
-	}
-	return renamed[index], nil
-}
-
 // checkSharedOriginalID rejects void if it probably means a conflict, saved or not. A resubmission with a suffix saves
 // it under the id of that conflict, once that is saved.
 func (e *engine) checkSharedOriginalID(void *link.Record) error {

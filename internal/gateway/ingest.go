@@ -151,7 +151,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 				e.markFirstLiveDay(saved.Day)
 			}
 		}
-		if err := e.resolveID(saved.ID, &line.Transaction); err != nil {
+		if err := e.resolveID(e.trimReuseSuffix(saved), &line.Transaction); err != nil {
 			return nil, err
 		}
 		if line.Type == pos.Void {
@@ -199,8 +199,14 @@ func (e *engine) ingestLine(
 	line *pos.Line, prepared preparedLine, idSuffix string, hasDerivedID bool, added *link.Record, arrived *arrival,
 ) (*link.Record, error) {
 	line.CheckCurrency(e.catalog.Currency)
+	originalID, originalErr := e.findMeantOriginal(&line.Transaction, cmp.Or(line.Time, arrived.getVerdictClock().now))
+	arrived.originalID = originalID
+	if originalErr != nil && !isRejection(originalErr) {
+		return nil, originalErr
+	}
 	if line.Err != nil {
-		return nil, e.addOriginalDay(newRejection(CodeInvalid, "%v", line.Err), &line.Transaction)
+		meant := pos.Transaction{Type: line.Type, OriginalID: originalID}
+		return nil, e.addOriginalDay(newRejection(CodeInvalid, "%v", line.Err), &meant)
 	}
 	transaction := line.Transaction
 	if prepared.hashes.folded != basket.Anonymous {
@@ -208,21 +214,27 @@ func (e *engine) ingestLine(
 	} else {
 		transaction = e.shoppers.hashTransaction(transaction)
 	}
-	if existing, err := e.findRepeated(&transaction, idSuffix); existing != nil || err != nil {
-		// The correction of a misdated line can take its id before a copy of that line arrives.
-		if misdated := arrived.checkWindow(line.Time); misdated != nil && arrived.hasConfirmation() && isRejection(err) {
-			return nil, misdated
-		}
+	existing, err := e.findRepeated(&transaction, idSuffix)
+	if isRejection(err) && arrived.isFromLane {
+		idSuffix, err = e.judgeTakenID(&transaction, err, arrived)
+	}
+	if existing != nil || err != nil {
 		return existing, err
 	}
 	e.fillRecord(added, &transaction, prepared.lines, arrived.now)
 	added.ID, added.SuffixBytes = line.ID+idSuffix, len(idSuffix)
 	added.HasDerivedID = hasDerivedID
+	if added.Kind != link.KindSale {
+		added.OriginalID = originalID
+	}
 	if rejected := e.checkTime(added, line.Time, arrived); rejected != nil {
 		return nil, rejected
 	}
 	if imported, err := e.findDerivedCopy(added, &transaction); imported != nil || err != nil {
 		return imported, err
+	}
+	if originalErr != nil {
+		return nil, originalErr
 	}
 	if err := e.checkLinks(added); err != nil {
 		return nil, err
@@ -243,45 +255,6 @@ func (e *engine) ingestLine(
 func (e *engine) getMagnitudeLimit() int64 {
 	share := max(maxMagnitude-e.state.Magnitude, 0) / magnitudeShare
 	return min(int64(1)<<bits.Len64(uint64(share))/2, maxTransactionMagnitude)
-}
-
-// findRepeated returns the record that transaction repeats, or nil if its id, with idSuffix, is free. A conflict that
-// has been resubmitted is a repeat under any suffix or none.
-func (e *engine) findRepeated(transaction *pos.Transaction, idSuffix string) (*link.Record, error) {
-	if idSuffix != "" { // After a loss, a replay can have made the conflict the first owner of its id.
-		owner, err := e.links.FindTransaction(transaction.ID)
-		if err != nil || owner != nil && e.shoppers.hasSameContent(owner, *transaction) {
-			return owner, err
-		}
-	}
-	id := transaction.ID + idSuffix
-	existing, err := e.links.FindTransaction(id)
-	if err != nil || existing != nil && e.shoppers.hasSameContent(existing, *transaction) {
-		return existing, err
-	}
-	// The id's first owner may be deleted by now, so a free id proves nothing.
-	if renamed, err := e.findRenamed(transaction); renamed != nil || err != nil || existing == nil {
-		return renamed, err
-	}
-	rejected := newRejection(CodeConflict, "id %q is already recorded with other content; "+
-		"ids must be unique within the store, such as lane-date-sequence", id)
-	return nil, e.addVoidOfConflict(rejected, transaction)
-}
-
-// addOriginalDay sets rejected.originalDay if transaction is the void of a recorded one. It returns rejected, or the
-// error of the lookup.
-func (e *engine) addOriginalDay(rejected *Rejection, transaction *pos.Transaction) error {
-	if transaction.Type != pos.Void || transaction.OriginalID == "" {
-		return rejected
-	}
-	original, err := e.links.FindOriginal(transaction.OriginalID)
-	if err != nil {
-		return err
-	}
-	if original != nil {
-		rejected.originalDay = original.Day
-	}
-	return rejected
 }
 
 // checkLinks checks a new record against those that it refers to, or that refer to its id, and links a return.

@@ -109,12 +109,12 @@ func (e *RejectedEntry) clearOriginalDay(days cell.DayRange) {
 }
 
 // getUnknownOriginalID returns the id of the transaction whose day the rejection of line changes and does not name.
-func getUnknownOriginalID(line *pos.Line, rejected *Rejection) string {
+func getUnknownOriginalID(line *pos.Line, rejected *Rejection, originalID string) string {
 	switch {
 	case rejected.voidedID != "":
 		return rejected.voidedID
 	case line.Type == pos.Sale || rejected.lacksOriginal || rejected.originalDay != 0:
 		return ""
 	}
-	return line.OriginalID
+	return originalID
 }

@@ -81,9 +81,9 @@ func (e *engine) saveRejection(
 func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arrival) RejectedEntry {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
 	entry.HidesNoAmount, entry.HasDerivedID = rejected.hidesNoAmount, rejected.hasDerivedID
-	entry.OriginalID = getUnknownOriginalID(line, rejected)
+	entry.OriginalID = getUnknownOriginalID(line, rejected, arrived.originalID)
 	if line.Type == pos.Void && !rejected.lacksOriginal {
-		entry.ReceiptID = line.OriginalID
+		entry.ReceiptID = arrived.originalID
 	}
 	if line.ID == "" && line.Type == pos.Void {
 		entry.VoidedID = line.OriginalID

@@ -27,6 +27,8 @@ type arrival struct {
 	windowDays int
 	// confirmation is that of the current line, with the id of its origin. Its Time is 0 if that is not known.
 	confirmation lane.Confirmation
+	// originalID is the saved id of the current line's original. See findMeantOriginal.
+	originalID string
 	// isFromRelay is set if a relay sends the line with its confirmation. Only a relay's claims show which lines it has
 	// delivered: a till can confirm a line during its sign-off. isCopy is set if another lane has confirmed the line.
 	isFromRelay, isCopy bool

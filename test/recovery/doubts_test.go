@@ -1,16 +1,23 @@
 package recovery
 
 import (
+	"cmp"
+	"fmt"
 	"io"
 	"maps"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/internal/wire"
 )
 
-const unlimitedLineCount = math.MaxInt
+const (
+	unlimitedLineCount = math.MaxInt
+	// idPeriodDays is shorter than a replay, and longer than the age of any original.
+	idPeriodDays = 3*windowDays + 2
+)
 
 // doubtRunner is a failoverRunner with relays, an operator, and the inputs of doubt_inputs_test.go. Beyond the
 // properties of any failover, no doubt ends without its evidence or a clearing.
@@ -24,6 +31,10 @@ type doubtRunner struct {
 	lackingDays, doubtedDays daySet
 	// isClean limits the history to corrected lines and one takeover, after which every day must be exact.
 	isClean bool
+	// wrapsIDs makes the tills number their receipts by day, and repeat those ids after idPeriodDays.
+	wrapsIDs      bool
+	sentIDs       map[string]string
+	receiptCounts [maxDay + 1]int
 }
 
 func TestRandomFailoversEndNoDoubtWithoutEvidence(t *testing.T) {
@@ -38,9 +49,10 @@ func TestRandomFailoversEndNoDoubtWithoutEvidence(t *testing.T) {
 	})
 }
 
-// newDoubtRunner makes every fourth history clean.
+// newDoubtRunner makes every fourth history clean, and wraps the ids of the odd ones.
 func newDoubtRunner(seed uint64, trace io.Writer) *doubtRunner {
 	r := &doubtRunner{failoverRunner: newFailoverRunner(seed, trace), isClean: seed%4 == 0}
+	r.wrapsIDs, r.sentIDs = seed%2 == 1, map[string]string{}
 	r.losesOutboxes, r.pushLossRate, r.isPrivacyExempt, r.maxReceiptCount = false, 0, true, min(r.maxReceiptCount, 24)
 	r.faultRate = min(r.faultRate, 0.1) // Frequent losses would leave no day exact.
 	if r.isClean {
@@ -79,11 +91,20 @@ func (r *doubtRunner) runHistory() error {
 }
 
 func (r *doubtRunner) addRelayReceipts(period time.Duration) {
+	journalLength := len(r.journal)
 	r.addReceipts(period)
+	for _, t := range r.journal[journalLength:] {
+		if day := getDay(t.Time); r.wrapsIDs && t.ReceiptKey == "" {
+			r.sentIDs[t.Key] = fmt.Sprint(day%idPeriodDays, "-", r.receiptCounts[day])
+			r.receiptCounts[day]++
+		}
+	}
 	for index := range r.outboxes {
 		o := &r.relays[index%len(r.relays)]
 		for _, t := range r.outboxes[index].lines {
-			o.lines = append(o.lines, relayLine{Line: buildLine(t), recorded: t, confirmedAt: r.now})
+			line := buildLine(t)
+			line.ID, line.OriginalID = r.getSentID(line.ID), r.getSentID(line.OriginalID)
+			o.lines = append(o.lines, relayLine{Line: line, recorded: t, confirmedAt: r.now})
 		}
 		r.outboxes[index].lines = nil
 		o.deleteExpired(r.now)
@@ -95,6 +116,12 @@ func (r *doubtRunner) addRelayReceipts(period time.Duration) {
 		}
 		r.relays[1].lines = append(r.relays[1].lines, r.delayedCopies[0])
 	}
+}
+
+// getSentID returns the id under which the tills send the receipt, or the part of one, with key.
+func (r *doubtRunner) getSentID(key string) string {
+	receiptKey, _, _ := strings.Cut(key, "/")
+	return cmp.Or(r.sentIDs[receiptKey], receiptKey) + key[len(receiptKey):]
 }
 
 func (r *doubtRunner) drawInputs(rate float64) {
