@@ -263,6 +263,7 @@ func (s *gatewaySession) sendHelloResponse() error {
 		UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.identity.ID), ProtocolVersion: wire.ProtocolVersion,
 		ReplicaIds: active.listUnsignedReplicas(s.store),
 	})
+	helloResponse.GetHelloResponse().LogMark = s.node.logMarks.exchangeMark(s.store, s.hello.Load().GetLogMark())
 	helloResponse.NextMessageMs = uint32(s.node.getReplyDelay().Milliseconds())
 	if err := s.stream.Send(helloResponse); err != nil || !s.lacksCatalog(active) {
 		return err

@@ -4,6 +4,7 @@ package gateway
 // later versions reveal a backup. After they have lost those, the doubt is a gap.
 
 import (
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -27,9 +28,27 @@ func (g *Gateway) AddRestartGap() error {
 		// The lost disk has accepted transactions of the whole correction window.
 		first := max(e.getFirstDoubtfulDay(backupTime), e.getDay(e.builder.recordingSince))
 		days := daySet{{First: first, Last: max(first, e.getDay(e.clock.getStartTime().Unix()))}}
+		e.markImportableDays(e.getDay(e.builder.recordingSince), first-1)
 		return e.listPossiblyLostDays(days, "the aggregators have lost data, and cannot show that this disk is no backup")
 	})
 	return err
+}
+
+// markImportableDays makes unverified each day from first to last of which another disk may have accepted history. It
+// has refused that of a day with deleted raw data, so an ordinary store gets almost no such mark.
+func (e *engine) markImportableDays(first, last cell.Day) {
+	var days daySet
+	for day := first; day <= last; day++ {
+		_, dayEnd := e.store.Calendar.GetDayBounds(day)
+		isUntraded := !e.store.IsTradingDay(day) && e.state.Activity[day] == nil
+		if !isUntraded && !e.isRawDataDeleted(day, dayEnd.Unix()-1) {
+			days.add(day, day)
+		}
+	}
+	e.discardControlTotals(days)
+	e.state.VerifiedDays.removeAll(days)
+	e.state.UnverifiedDays.addAll(days)
+	e.markOutsideLanes(days)
 }
 
 // SaveCentralLoss implements uplink.CentralLossStore.

@@ -105,6 +105,8 @@ type GatewayMessage struct {
 	ProductDigest uint64 `protobuf:"fixed64,32,opt,name=product_digest,json=productDigest,proto3" json:"product_digest,omitempty"`
 	// With product_count: the digest of those products' members.
 	MemberDigest uint64 `protobuf:"fixed64,33,opt,name=member_digest,json=memberDigest,proto3" json:"member_digest,omitempty"`
+	// With a hello after the claim: 16 bytes that only this gateway's disk can read.
+	LogMark []byte `protobuf:"bytes,9,opt,name=log_mark,json=logMark,proto3" json:"log_mark,omitempty"`
 	// With hello. Absent from version 1.
 	ProtocolVersion uint32 `protobuf:"varint,29,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -265,6 +267,13 @@ func (x *GatewayMessage) GetMemberDigest() uint64 {
 		return x.MemberDigest
 	}
 	return 0
+}
+
+func (x *GatewayMessage) GetLogMark() []byte {
+	if x != nil {
+		return x.LogMark
+	}
+	return nil
 }
 
 func (x *GatewayMessage) GetProtocolVersion() uint32 {
@@ -635,6 +644,8 @@ type HelloResponse struct {
 	StoreUpdate []byte `protobuf:"bytes,5,opt,name=store_update,json=storeUpdate,proto3" json:"store_update,omitempty"`
 	// With unix_time: the aggregators that hold the store's shard, if the signed placement lists others.
 	ReplicaIds []string `protobuf:"bytes,6,rep,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	// In the reply to a hello without log_mark: the store's last one that this aggregator process has received.
+	LogMark []byte `protobuf:"bytes,14,opt,name=log_mark,json=logMark,proto3" json:"log_mark,omitempty"`
 	// With unix_time. Absent from version 1.
 	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -709,6 +720,13 @@ func (x *HelloResponse) GetStoreUpdate() []byte {
 func (x *HelloResponse) GetReplicaIds() []string {
 	if x != nil {
 		return x.ReplicaIds
+	}
+	return nil
+}
+
+func (x *HelloResponse) GetLogMark() []byte {
+	if x != nil {
+		return x.LogMark
 	}
 	return nil
 }
@@ -965,7 +983,7 @@ var File_sync_proto protoreflect.FileDescriptor
 const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xad\x05\n" +
+	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xc8\x05\n" +
 	"\x0eGatewayMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -985,7 +1003,8 @@ const file_sync_proto_rawDesc = "" +
 	"zoneDigest\x12#\n" +
 	"\rproduct_count\x18\x1f \x01(\rR\fproductCount\x12%\n" +
 	"\x0eproduct_digest\x18  \x01(\x06R\rproductDigest\x12#\n" +
-	"\rmember_digest\x18! \x01(\x06R\fmemberDigest\x12)\n" +
+	"\rmember_digest\x18! \x01(\x06R\fmemberDigest\x12\x19\n" +
+	"\blog_mark\x18\t \x01(\fR\alogMark\x12)\n" +
 	"\x10protocol_version\x18\x1d \x01(\rR\x0fprotocolVersionB\x06\n" +
 	"\x04bodyJ\x04\b\x06\x10\a\"\x80\x06\n" +
 	"\x11AggregatorMessage\x12\x1d\n" +
@@ -1008,7 +1027,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x0fnext_message_ms\x18\x16 \x01(\rR\rnextMessageMs\x121\n" +
 	"\bconflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\bconflictB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\v\"\x89\x02\n" +
+	"\x10\v\"\xa4\x02\n" +
 	"\rHelloResponse\x12\x1b\n" +
 	"\tunix_time\x18\x01 \x01(\x03R\bunixTime\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12-\n" +
@@ -1016,7 +1035,8 @@ const file_sync_proto_rawDesc = "" +
 	"\rcommon_update\x18\x04 \x01(\fR\fcommonUpdate\x12!\n" +
 	"\fstore_update\x18\x05 \x01(\fR\vstoreUpdate\x12\x1f\n" +
 	"\vreplica_ids\x18\x06 \x03(\tR\n" +
-	"replicaIds\x12)\n" +
+	"replicaIds\x12\x19\n" +
+	"\blog_mark\x18\x0e \x01(\fR\alogMark\x12)\n" +
 	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"a\n" +
 	"\x0fHandBackRequest\x12\x1f\n" +
 	"\vheader_hash\x18\x01 \x01(\fR\n" +

@@ -263,8 +263,11 @@ func (r *reconciliation) correctSaleDates() {
 func (r *reconciliation) verifyReversibleDays() {
 	dayCount := len(r.ReversibleDays)
 	r.ReversibleDays = slices.DeleteFunc(r.ReversibleDays, func(day cell.Day) bool {
-		if g := r.findGroup(day); g != nil && r.isKnown(g) {
+		switch g := r.findGroup(day); {
+		case g != nil && r.isKnown(g):
 			return true
+		case g != nil && g.mayLackRevision():
+			return false
 		}
 		return !slices.ContainsFunc(r.Groups, func(g *group) bool { return g.IsFlagged && g.getLastDay() > day })
 	})

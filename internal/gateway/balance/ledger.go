@@ -63,6 +63,10 @@ type group struct {
 	WasFlagged bool `json:"was_flagged,omitempty"`
 	// HasArrival is set once a transaction has arrived that may be new as well as replayed.
 	HasArrival bool `json:"has_arrival,omitempty"`
+	// HasRefund and HasReversal are set once a refund of the group's sales, or the void of one, has arrived while its day
+	// was reversible.
+	HasRefund   bool `json:"has_refund,omitempty"`
+	HasReversal bool `json:"has_reversal,omitempty"`
 	// HasRecord is set if the log had a transaction at the adoption, and retention had deleted none of its day.
 	HasRecord bool `json:"has_record,omitempty"`
 	// WasReleased is set if the adopted version had every day closed, with nothing withheld or lost.
@@ -76,6 +80,12 @@ func (g *group) isProven() bool { return len(g.UnprovenDays) == 0 }
 // hasUncertainSaleDates reports whether the log may book a refund on g that belongs to a sale of another day. In a
 // group without a flag the cells are right, so a balance of refunds is an error of the log.
 func (g *group) hasUncertainSaleDates() bool { return g.IsFlagged || !g.Balance.Refunds.IsZero() }
+
+// mayLackRevision reports whether the cells may lack a refund or a reversal that has arrived. A refund alone explains
+// no shortfall of the log, and a replayed group has an excess for each return whose sale precedes the replay.
+func (g *group) mayLackRevision() bool {
+	return g.HasReversal && !g.Balance.Refunds.IsZero() || g.HasRefund && !g.isProven() && g.Balance.Refunds.Cents > 0
+}
 
 func (g *group) setFlag() { g.IsFlagged, g.WasFlagged = true, true }
 
@@ -91,6 +101,7 @@ type Ledger struct {
 	FirstRetainedDay cell.Day `json:"first_retained_day,omitzero"`
 	// ReversibleDays have refunds that a lost void of a later day's return would reverse. Unlike a flagged day, such a day
 	// needs no evidence of its own: that void leaves a balance or a dependence on the later day, which keeps its flag.
+	// Another refund can cancel that balance, so a day whose own balance the replay has changed does need evidence.
 	ReversibleDays []cell.Day `json:"reversible_days,omitempty"`
 
 	groupsByDay map[cell.Day]*group
@@ -142,6 +153,9 @@ func (l *Ledger) AddEffect(day cell.Day, effect Amounts, isArrival bool) {
 	g := l.ensureGroup(day)
 	g.Balance, g.IsFlagged, g.HasArrival = g.Balance.Add(effect), g.WasFlagged, g.HasArrival || isArrival
 	g.Excess = g.Excess.Add(effect)
+	if cents := effect.Refunds.Cents; cents != 0 && slices.Contains(l.ReversibleDays, day) {
+		g.HasRefund, g.HasReversal = g.HasRefund || cents > 0, g.HasReversal || cents < 0
+	}
 }
 
 // TakeUnreleasedPaid removes up to limit from the positive refunds paid of the groups that were not released, flags

@@ -11,6 +11,14 @@ import (
 
 const heartbeatInterval = 20 * time.Second
 
+// LogMarkSource is a crdt.Source that leaves an opaque mark of its progress with the aggregator, to detect its own
+// return to a snapshot.
+type LogMarkSource interface {
+	GetLogMark() []byte
+	// CheckLogMark receives the last mark that an aggregator has. The call precedes the claim.
+	CheckLogMark(mark []byte) error
+}
+
 func (c *connection) sendHello() {
 	c.isAwaitingHelloResponse, c.helloSentAt = true, time.Now()
 	c.heartbeat.Reset(heartbeatInterval)
@@ -18,6 +26,9 @@ func (c *connection) sendHello() {
 		Body:      &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision},
 		Downloads: []*wire.Progress{c.catalogDownload.GetProgress(), c.replyDownload.GetProgress()},
 		Info:      c.takeChangedInfo(), ProtocolVersion: wire.ProtocolVersion,
+	}
+	if source, hasMark := c.config.Source.(LogMarkSource); hasMark {
+		hello.LogMark = source.GetLogMark()
 	}
 	c.describeCatalog(hello)
 	c.sendMessage(hello)
@@ -61,6 +72,11 @@ func (c *connection) handleHelloResponse(helloResponse *wire.HelloResponse, repl
 	c.overload = overloadBackoff{}
 	if c.config.OnCentralTime != nil {
 		c.config.OnCentralTime(time.Unix(helloResponse.UnixTime, 0))
+	}
+	if source, hasMark := c.config.Source.(LogMarkSource); hasMark {
+		if err := source.CheckLogMark(helloResponse.LogMark); err != nil {
+			return fmt.Errorf("check the log mark: %w", err)
+		}
 	}
 	c.heldUpload, c.protocol.centralTime = helloResponse.Upload, helloResponse.UnixTime
 	c.handBack, c.handBackHolderID, c.replicaIDs = nil, "", helloResponse.ReplicaIds

@@ -1,0 +1,66 @@
+package gateway
+
+// A disk that returns to a snapshot looks like a restart, unless another machine knows how long its log has been. So
+// each heartbeat leaves the end of the log with the aggregator, which returns it to the next process. The mark is
+// encrypted afresh each time, or it would time and size single baskets.
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/storesum/storesum/internal/txlog"
+)
+
+// A mark is one AES block: the position as 10 little-endian bytes, and 6 random ones. The position's upper 4 bytes are
+// zero, which tells a mark under another disk's key.
+const (
+	logMarkNonceOffset = 10
+	maxMarkedPosition  = 1 << 48
+)
+
+func (e *engine) newLogMarkCipher() cipher.Block {
+	key := sha256.Sum256(append([]byte("storesum log mark"), e.state.ShopperKey...))
+	block, _ := aes.NewCipher(key[:]) // The key's length is valid.
+	return block
+}
+
+// GetLogMark implements uplink.LogMarkSource. It is nil until the claim, so the previous process's mark outlasts that.
+func (g *Gateway) GetLogMark() []byte {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.engine == nil || !g.hasClaimed {
+		return nil
+	}
+	mark := make([]byte, aes.BlockSize)
+	binary.LittleEndian.PutUint64(mark, uint64(g.committedLogEnd))
+	_, _ = rand.Read(mark[logMarkNonceOffset:]) // It never fails.
+	g.engine.newLogMarkCipher().Encrypt(mark, mark)
+	return mark
+}
+
+// CheckLogMark implements uplink.LogMarkSource. A mark past the log with which this process started makes the
+// directory a copy, whose days become gaps at the claim.
+func (g *Gateway) CheckLogMark(mark []byte) error {
+	if len(mark) != aes.BlockSize {
+		return nil
+	}
+	_, err := g.updateState(func(e *engine) error {
+		var plaintext [aes.BlockSize]byte
+		e.newLogMarkCipher().Decrypt(plaintext[:], mark)
+		position := binary.LittleEndian.Uint64(plaintext[:])
+		isOwnMark := position < maxMarkedPosition && binary.LittleEndian.Uint16(plaintext[8:]) == 0
+		if !isOwnMark || e.hasClaimed || e.rebuildCount > 0 || txlog.Position(position) <= e.startLogEnd {
+			return nil
+		}
+		start := e.clock.getStartTime().Unix()
+		e.state.CopiedDays.add(e.getDay(minNonzero(e.state.UnverifiedSince, start)), e.getDay(start))
+		e.needsCheckpoint = true
+		e.logger.Warn("the log was longer at an earlier heartbeat, so this disk has returned to a snapshot",
+			"marked_position", position, "start_position", e.startLogEnd)
+		return nil
+	})
+	return err
+}
