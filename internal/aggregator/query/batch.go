@@ -87,8 +87,13 @@ func (c *Coordinator) planBatch(
 ) (*batchRun, error) {
 	r := c.newBatchRun(reservation, queries)
 	r.visible, _ = ctx.Value(visibleStoresKey{}).(VisibleStores)
+	refusals, _ := ctx.Value(refusalsKey{}).([]error)
 	return r, r.runWithPermit(ctx, budget.Interactive, func() {
 		for index := range queries {
+			if index < len(refusals) && refusals[index] != nil {
+				r.entries[index].err = refusals[index]
+				continue
+			}
 			r.entries[index] = r.planEntry(&queries[index])
 			if err := r.checkStoresOf(index); err != nil {
 				r.entries[index].err = err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/storesum/storesum/client/model"
@@ -103,12 +104,27 @@ func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter
 func (h *handler) confirmCaller(ctx context.Context, c *caller, route route) error {
 	if !h.Tokens.ConfirmCatalog(ctx) {
 		return refusal.New(refusal.Unavailable,
-			"aggregator %s reaches no majority, so it may lack a revocation of the token; ask another one", h.Node.GetID())
+			"aggregator %s reaches no majority, so it may lack a revocation of the token; ask another one%s",
+			h.Node.GetID(), h.describeSilentPeers())
 	}
 	if err := h.authenticateCaller(ctx, c); err != nil {
 		return err
 	}
 	return checkPermission(c.Principal, route)
+}
+
+// describeSilentPeers returns a sentence to append to a message, or "" if every other aggregator responds.
+func (h *handler) describeSilentPeers() string {
+	var ids []string
+	for _, peer := range h.Node.GetCatalog().Aggregators {
+		if peer.ID != h.Node.GetID() && !peer.Lost && !h.Node.IsPeerResponsive(peer.ID) {
+			ids = append(ids, peer.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return ""
+	}
+	return ". It gets no response from " + strings.Join(ids, ", ")
 }
 
 // authenticateCaller sets the principal of c under the current catalog.
@@ -147,15 +163,19 @@ func (h *handler) executeInScope(
 		c.record.Queries = queries
 	}
 	scope := c.GetScope()
+	queryErrors, err := h.resolveStoreLists(e, queries)
+	if err != nil {
+		return nil, err
+	}
 	for index := range queries {
-		if err := h.StoreLists.ResolveFilter(scope, &queries[index].Filter); err != nil {
-			return nil, err
+		if queryErrors != nil && queryErrors[index] != nil {
+			continue
 		}
 		if err := scope.RestrictQuery(&queries[index]); err != nil {
 			return nil, err
 		}
 	}
-	if err := execute(scope.RestrictContext(e.request.Context())); err != nil {
+	if err := execute(query.WithRefusals(scope.RestrictContext(e.request.Context()), queryErrors)); err != nil {
 		return nil, err
 	}
 	if err := h.authenticateCaller(e.request.Context(), c); err != nil {

@@ -74,6 +74,11 @@ type aggregatorEndpoint struct {
 
 func (h *handler) serveDimensions(e *exchange) error {
 	snapshots, catalog := listHeldSnapshots(h.Node)
+	const storeBytes, productBytes = 512, 128
+	err := e.reservation.ReserveAllocation(storeBytes*len(catalog.Stores) + productBytes*len(catalog.Products))
+	if err != nil {
+		return err
+	}
 	scope, now := e.getCaller().GetScope(), h.Clock.GetTime()
 	progress := restrictProgress(listProgress(snapshots, catalog), scope, now)
 	reply := buildDimensionsReply(catalog, progress, now, scope.HasStore)

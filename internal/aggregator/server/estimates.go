@@ -4,7 +4,6 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/estimate"
 	"github.com/storesum/storesum/internal/aggregator/query"
-	"github.com/storesum/storesum/internal/httpapi"
 )
 
 // outcomeEstimate is the outcome of an estimate that is answered.
@@ -44,5 +43,5 @@ func (h *handler) answerEstimate(
 	if err != nil {
 		return "", err
 	}
-	return outcomeEstimate, httpapi.WriteJSON(e.writer, reply)
+	return outcomeEstimate, e.writeReply(buildJSONReply(reply))
 }

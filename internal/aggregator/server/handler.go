@@ -37,6 +37,7 @@ type Node interface {
 	GetRestoredStores() replica.RestoredStores
 	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
 	ConfirmReadiness() bool
+	IsPeerResponsive(nodeID string) bool
 	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)
 }
 
@@ -124,7 +125,7 @@ func (h *handler) listRoutes() []route {
 		{"POST /v1/changes", permitAnalyst, h.admitRequests(h.serveChanges)},
 		{"GET /v1/status", permitWholeChainAnalyst, h.serveStatus},
 		{"GET /v1/catalog", permitAnalyst, h.admitRequests(h.serveDimensions)},
-		{"GET /v1/replica/totals", permitWholeChainAnalyst, h.serveReplicaTotals},
+		{"GET /v1/replica/totals", permitWholeChainAnalyst, h.admitRequests(h.serveReplicaTotals)},
 		{"GET /v1/stores", permitAnalyst, h.admitRequests(h.serveStores)},
 		{"GET /v1/store-lists", permitAnalyst, h.admitRequests(h.serveStoreLists)},
 		{"POST /v1/store-lists", permitAnalyst, h.admitRequests(h.saveStoreList)},

@@ -2,18 +2,20 @@ package server
 
 import (
 	"fmt"
-	"net/http"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
-func (h *handler) serveReplicaTotals(writer http.ResponseWriter, _ *http.Request) error {
+func (h *handler) serveReplicaTotals(e *exchange) error {
 	reply := client.ReplicaTotals{Node: h.Node.GetID(), Stores: []client.StoreTotals{}}
 	snapshots, catalog := listHeldSnapshots(h.Node)
+	const storeBytes = 512
+	if err := e.reservation.ReserveAllocation(storeBytes * len(catalog.Stores)); err != nil {
+		return err
+	}
 	for _, snapshot := range snapshots {
 		sums, err := sumStores(snapshot)
 		if err != nil {
@@ -32,7 +34,7 @@ func (h *handler) serveReplicaTotals(writer http.ResponseWriter, _ *http.Request
 			})
 		}
 	}
-	return httpapi.WriteJSON(writer, reply)
+	return e.writeReply(buildJSONReply(reply))
 }
 
 // sumStores returns the sum of all ViewPartition cells, by store index.

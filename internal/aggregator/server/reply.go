@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -13,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"github.com/klauspost/compress/gzip"
 	"github.com/zeebo/xxh3"
 
@@ -231,17 +232,28 @@ func (e *exchange) writeTaggedReply(content reply, tag uint64) error {
 	return nil
 }
 
+// buildJSONReply encodes value as it is sent, so that no request holds its whole encoding.
+func buildJSONReply(value any) reply {
+	return reply{mediaType: jsonMediaType, encode: func(writer io.Writer) error {
+		return json.MarshalWrite(writer, value, jsonv1.DefaultOptionsV1())
+	}}
+}
+
 // writeTaggedJSON sends value with the hash of its encoding as the entity tag.
 func (e *exchange) writeTaggedJSON(value any) error {
-	body, err := json.Marshal(value)
+	content, hasher := buildJSONReply(value), xxh3.New()
+	if err := e.runWithPermit(func() error { return content.encode(hasher) }); err != nil {
+		return err
+	}
+	return e.writeTaggedReply(content, max(1, hasher.Sum64()))
+}
+
+// runWithPermit calls work, which must not wait for the network, with an interactive permit.
+func (e *exchange) runWithPermit(work func() error) error {
+	permit, err := e.reservation.AcquirePermit(e.request.Context(), budget.Interactive)
 	if err != nil {
 		return err
 	}
-	if err := e.reservation.ReserveBytes(len(body)); err != nil {
-		return err
-	}
-	return e.writeTaggedReply(reply{mediaType: jsonMediaType, encode: func(writer io.Writer) error {
-		_, err := writer.Write(body)
-		return err
-	}}, max(1, xxh3.Hash(body)))
+	defer permit.Release()
+	return work()
 }

@@ -10,7 +10,13 @@ import (
 	"github.com/storesum/storesum/internal/httpapi"
 )
 
+// storeHealthBytes is the memory for one store's health, and for what its replicas report of it.
+const storeHealthBytes = 2 << 10
+
 func (h *handler) serveStores(e *exchange) error {
+	if err := e.reservation.ReserveAllocation(storeHealthBytes * len(h.Node.GetCatalog().Stores)); err != nil {
+		return err
+	}
 	list, scope := h.Fleet.ListStores(e.request.Context()), e.getCaller().GetScope()
 	isHidden := func(store client.StoreHealth) bool { return !scope.HasStoreID(store.Store) }
 	list.Stores = slices.DeleteFunc(list.Stores, isHidden)

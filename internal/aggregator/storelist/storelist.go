@@ -4,13 +4,15 @@ package storelist
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/storesum/storesum/client/model"
+	"github.com/zeebo/xxh3"
+
 	"github.com/storesum/storesum/internal/aggregator/access"
 	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/chain"
@@ -42,6 +44,7 @@ type savedList struct {
 	OwnerKey string `json:"owner_key"`
 	Owner    string `json:"owner"`
 	entry    *wire.UserEntry
+	hash     uint64 // Of entry.Value.
 }
 
 // VisibleList is a list as one caller sees it.
@@ -57,6 +60,8 @@ type Listing struct {
 	// UnknownIDs has the requested ids that are neither saved nor deleted. By them a client detects a loss.
 	UnknownIDs []string `json:"unknown_ids"`
 	OwnerKey   string   `json:"owner_key"`
+	// Tag is not 0, and changes with the rest.
+	Tag uint64 `json:"-"`
 }
 
 // Service is safe for concurrent use.
@@ -78,7 +83,7 @@ func (s *Service) findList(id string) *savedList {
 	if cached, found := s.decoded.Load(id); found && cached.(*savedList).entry == entry {
 		return cached.(*savedList)
 	}
-	list := &savedList{entry: entry}
+	list := &savedList{entry: entry, hash: xxh3.Hash(entry.GetValue())}
 	if len(entry.GetValue()) == 0 || json.Unmarshal(entry.Value, list) != nil {
 		s.decoded.Delete(id)
 		return nil
@@ -92,16 +97,25 @@ func (l *savedList) isVisible(scope *access.Scope) bool {
 	return l != nil && !slices.ContainsFunc(l.Stores, func(id string) bool { return !scope.HasStoreID(id) })
 }
 
-// ListVisible returns the caller's own lists, the shared ones and those with requestedIDs, by name.
-func (s *Service) ListVisible(principal *access.Principal, requestedIDs []string) (*Listing, error) {
+// ListVisible returns the caller's own lists, the shared ones and those with requestedIDs, by name. It calls
+// reserveBytes before it allocates. The listing shares each list's stores.
+func (s *Service) ListVisible(
+	principal *access.Principal, requestedIDs []string, reserveBytes func(int) error,
+) (*Listing, error) {
 	if err := s.Table.ConfirmCurrent(); err != nil {
 		return nil, err
 	}
-	listing, entries := &Listing{[]VisibleList{}, []string{}, getOwnerKey(principal)}, s.Table.GetEntries()
+	const entryBytes = 256 // A VisibleList in a growing slice.
+	entries := s.Table.GetEntries()
+	if err := reserveBytes(entryBytes * len(entries)); err != nil {
+		return nil, err
+	}
+	listing := &Listing{Lists: []VisibleList{}, UnknownIDs: []string{}, OwnerKey: getOwnerKey(principal)}
 	for id := range entries {
 		if list := s.findList(id); list.isVisible(principal.GetScope()) {
 			if isOwn := list.OwnerKey == listing.OwnerKey; isOwn || list.IsShared || slices.Contains(requestedIDs, id) {
 				listing.Lists = append(listing.Lists, VisibleList{list.List, list.Owner, isOwn})
+				listing.Tag += list.hash
 			}
 		}
 	}
@@ -113,6 +127,7 @@ func (s *Service) ListVisible(principal *access.Principal, requestedIDs []string
 			listing.UnknownIDs = append(listing.UnknownIDs, id)
 		}
 	}
+	listing.Tag = max(1, xxh3.HashSeed(fmt.Appendf(nil, "%q %q", listing.OwnerKey, listing.UnknownIDs), listing.Tag))
 	return listing, nil
 }
 
@@ -174,55 +189,4 @@ func (s *Service) DeleteList(principal *access.Principal, id string) error {
 		return refusal.New(refusal.Forbidden, "only its owner or the operator can delete store list %q", id)
 	}
 	return s.Table.Put(id, &wire.UserEntry{Expiry: time.Now().Add(tombstoneLifetime).Unix()})
-}
-
-// ResolveFilter replaces a filter.store_group that names a list with the equivalent filter.store.
-func (s *Service) ResolveFilter(scope *access.Scope, filter *model.Filter) error {
-	catalog := scope.Catalog
-	findGroup := func(id string) int {
-		return slices.IndexFunc(catalog.StoreGroups, func(group chain.StoreGroup) bool { return group.ID == id })
-	}
-	isList := func(id string) bool { return strings.HasPrefix(id, idPrefix) && findGroup(id) < 0 }
-	if !slices.ContainsFunc(filter.StoreGroup, isList) {
-		return nil
-	}
-	var storeIDs []string
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(filter.StoreGroup))) {
-		previousCount := len(storeIDs)
-		if index := findGroup(id); index >= 0 {
-			for _, code := range catalog.StoreGroups[index].Stores {
-				if scope.HasStore(&catalog.Stores[code]) {
-					storeIDs = append(storeIDs, catalog.Stores[code].ID)
-				}
-			}
-		} else if err := s.fetchList(id); err != nil {
-			return err
-		} else if list := s.findList(id); list.isVisible(scope) {
-			storeIDs = append(storeIDs, list.Stores...)
-		}
-		if len(storeIDs) == previousCount {
-			return refusal.New(refusal.Invalid, "store_group %.200q is unknown, deleted or outside the token's stores", id)
-		}
-	}
-	slices.Sort(storeIDs)
-	storeIDs = slices.Compact(storeIDs)
-	if filter.Store != nil {
-		storeIDs = slices.DeleteFunc(slices.Clone(filter.Store), func(id string) bool {
-			_, found := slices.BinarySearch(storeIDs, id)
-			return !found
-		})
-	}
-	if len(storeIDs) == 0 {
-		return refusal.New(refusal.Invalid, "no store of filter.store is in filter.store_group")
-	}
-	filter.Store, filter.StoreGroup = storeIDs, nil
-	return nil
-}
-
-// fetchList asks the peers if this replica lacks the list with id, which may have just been saved.
-func (s *Service) fetchList(id string) error {
-	if s.findList(id) != nil {
-		return nil
-	}
-	return s.Table.ConfirmCurrent()
 }
