@@ -23,6 +23,9 @@ func (o *Outbox) SetRetention(retention time.Duration) {
 	o.config.Retention = retention
 }
 
+// GetMaxBytes returns Config.MaxBytes, or its default.
+func (o *Outbox) GetMaxBytes() int64 { return o.config.MaxBytes }
+
 // DeleteExpired deletes the delivered entries that are older than Config.Retention.
 func (o *Outbox) DeleteExpired() error {
 	if err := o.deleteSegments(0); !errors.Is(err, ErrFull) {

@@ -22,7 +22,7 @@ func (o *Outbox) Stage(lines [][]byte, latestTime time.Time, onStaged func(first
 	entryTime := roundUpToSecond(now.Add(min(max(latestTime.Sub(now), 0), maxClockSkew)))
 	entries := make([]Entry, len(lines))
 	for index, line := range lines {
-		entries[index] = Entry{Writer: o.incarnation, Time: entryTime, Ciphertext: o.cipher.Seal(nil, nil, line, nil)}
+		entries[index] = Entry{Time: entryTime, Ciphertext: o.cipher.Seal(nil, nil, line, nil)}
 		entries[index].Confirmation.Origin = o.config.Origin // It counts toward the size.
 	}
 	return o.stageEntries(entries, func() {
@@ -32,11 +32,25 @@ func (o *Outbox) Stage(lines [][]byte, latestTime time.Time, onStaged func(first
 		// A claim that lacks these lines has read the clock before this.
 		confirmation := o.buildConfirmation()
 		for index := range entries {
-			entries[index].Counter, entries[index].Confirmation = o.state.NextSequence+uint64(index)+1, confirmation
+			entries[index].Confirmation = confirmation
 		}
-		close(o.appended)
-		o.appended = make(chan struct{})
+		o.assignCounters(entries)
 	})
+}
+
+// StageAsOwn adds another outbox's entries as new ones of this incarnation, with their confirmations.
+func (o *Outbox) StageAsOwn(entries []Entry) error {
+	entries = slices.Clone(entries)
+	return o.stageEntries(entries, func() { o.assignCounters(entries) })
+}
+
+// assignCounters makes entries the next ones of this incarnation, and wakes the readers. It needs the mutex.
+func (o *Outbox) assignCounters(entries []Entry) {
+	for index := range entries {
+		entries[index].Writer, entries[index].Counter = o.incarnation, o.state.NextSequence+uint64(index)+1
+	}
+	close(o.appended)
+	o.appended = make(chan struct{})
 }
 
 // StageCopies adds those of another outbox's entries that o has never had. The caller passes each writer's entries in

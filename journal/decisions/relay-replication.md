@@ -49,7 +49,7 @@ A rerun under load showed the cause: the wait grew with the outbox, from 7 s a f
 | Binary entries, 4 MiB | 1.7, 1.6 s | 16 s, with a wait of 11 s |
 
 The two changes were not measured apart; JSON decoding was 29% of the first profile. The two loads were not equal. On an idle machine the longest wait is now 1.4 s. It still grows with the outbox.
-New sales cannot overtake the backlog, since a vector needs each writer's entries in order.
+New sales cannot overtake the backlog, since a vector needs each writer's entries in order. They now get an [early copy](../bugs/refill-delays-second-copy.md).
 
 That rerun also ended with a correction that awaited the next day's shoppers, and the audit counted it as lost. The tills now trade for one more day.
 

@@ -26,6 +26,8 @@ type push struct {
 	Store               outbox.Store   `json:"store,omitzero"`
 	// LateConfirmations is set if they have changed since the receiver's last reply.
 	LateConfirmations map[uint64]outbox.LateConfirmation `json:"late_confirmations,omitempty"`
+	// IsEarly makes Entries one batch out of order. The push then has no other effect. Version 1 must not get one.
+	IsEarly bool `json:"is_early,omitempty"`
 	// Recovery is set if the receiver is not known to be reconciled, and with Entries has all of the sender's outbox.
 	Recovery *recovery `json:"recovery,omitempty"`
 }

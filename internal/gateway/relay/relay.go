@@ -170,7 +170,7 @@ func (r *Relay) SaveBatch(body []byte) (reply IngestReply, err error) {
 	deadline := time.Now().Add(reportTimeout + time.Duration(len(lines))*timeoutPerLine)
 	copyCount := 1
 	if r.replicator != nil {
-		copyCount = r.replicator.waitForCopies(end, replicationTimeout+time.Duration(len(lines))*timeoutPerLine)
+		copyCount = r.replicator.copyBatch(pending.first, end, replicationTimeout+time.Duration(len(lines))*timeoutPerLine)
 	}
 	if len(lines) > 0 {
 		if err := r.watermark.recordConfirmation(end); err != nil {

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -38,6 +39,7 @@ type replicator struct {
 	downtime  downtime
 	watermark *watermark
 	outages   *outageTracker
+	early     *earlyCopies
 	// getStagedThrough is outbox.Sender.GetStagedThrough.
 	getStagedThrough func() time.Time
 	// wasIsolated is the isolationAnnotation at the start.
@@ -77,10 +79,14 @@ type replicator struct {
 
 func newReplicator(relay *Relay, lastDowntime downtime, openedAt time.Time) (*replicator, error) {
 	queue := relay.outbox
+	early, err := loadEarlyCopies(queue)
+	if err != nil {
+		return nil, err
+	}
 	r := &replicator{
 		config: relay.config, outbox: queue, downtime: lastDowntime, progressed: make(chan struct{}),
 		openedAt: openedAt, peerRestarted: make(chan struct{}, 1), watermark: relay.watermark, outages: relay.outages,
-		wasIsolated:      string(queue.GetAnnotations()[isolationAnnotation]) == "true",
+		early: early, wasIsolated: string(queue.GetAnnotations()[isolationAnnotation]) == "true",
 		onChange:         func() { relay.sender.Wake() },
 		getStagedThrough: func() time.Time { return relay.sender.GetStagedThrough() },
 	}
@@ -105,6 +111,7 @@ func (r *replicator) run(ctx context.Context) {
 	for reportedCount := 1; ctx.Err() == nil; {
 		appended := r.outbox.GetStatus().Appended
 		isDrained, err := r.pushEntries(ctx)
+		err = errors.Join(err, r.early.releaseBatches(r.peerIncarnation, err != nil))
 		r.mutex.Lock()
 		r.lastError, r.isCurrent = err, r.isCurrent && err == nil
 		r.mutex.Unlock()
@@ -272,6 +279,9 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	if err := r.outbox.BindStore(request.Store); err != nil {
 		return reply, refusal.New(refusal.Conflict, "%v", err)
 	}
+	if request.IsEarly {
+		return r.receiveEarly(request)
+	}
 	savedIncarnation, err := r.outbox.UseIncarnation()
 	if err != nil {
 		return reply, err
@@ -308,38 +318,4 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	}
 	reply.HasLease = r.grantor.Grant(time.Now())
 	return reply, nil
-}
-
-// waitForCopies returns 2 once the peer has the entries before end, or 1 once they may be confirmed without it.
-func (r *replicator) waitForCopies(end uint64, timeout time.Duration) int {
-	deadline, isOverdue := time.Now().Add(timeout), false
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	defer func() {
-		if isOverdue {
-			r.grantor.OverdueCount--
-		}
-	}()
-	for r.replicatedSequence < end {
-		remaining := time.Until(deadline)
-		if !isOverdue && (remaining <= 0 || r.grantor.IsDegraded) {
-			isOverdue, r.grantor.IsDegraded = true, true
-			r.grantor.OverdueCount++
-		}
-		if isOverdue {
-			remaining = r.grantor.GetRemaining(time.Now())
-		}
-		if remaining <= 0 || isOverdue && !r.config.TrustsPeerSilence { // Only that option relies on the lease.
-			r.singleCopySequence = max(r.singleCopySequence, end)
-			return 1
-		}
-		progressed := r.progressed
-		r.mutex.Unlock()
-		select {
-		case <-progressed:
-		case <-time.After(remaining):
-		}
-		r.mutex.Lock()
-	}
-	return 2
 }
