@@ -199,7 +199,6 @@ func (e *engine) discardLaneClaims() {
 func (e *engine) adoptLaneCoverage(a adoption) {
 	lanes, adopted := &e.state.Lanes, newSummaryBuilder(a.base)
 	e.discardLaneClaims()
-	e.adoptLaneEdits(a.base, adopted.gaps[wire.Gap_MISSING_LANE])
 	e.adoptVerdicts(&adopted)
 	e.limitClearing(adopted.gaps[wire.Gap_CLEARED], adopted.releasedThrough)
 	for day := range adopted.gaps[wire.Gap_CLEARED].intersect(adopted.gaps[wire.Gap_MISSING_LANE]).iterateDays {
@@ -218,6 +217,7 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 	if a.base.ChainRevision != e.catalog.Revision { // That writer may not have expected the lanes.
 		lanes.CoveredDays.removeAll(slices.Concat(adopted.gaps[wire.Gap_NO_TRANSACTIONS], adopted.silentClosures))
 	}
+	e.adoptLaneEdits(a.base, adopted.gaps[wire.Gap_MISSING_LANE])
 	lanes.SettledDays = slices.Clone(lanes.CoveredDays)
 	lanes.SettledDays.remove(adopted.revisableSince, cell.MaxDay)
 	for reason := range gapReasonCount {

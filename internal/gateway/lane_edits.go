@@ -16,8 +16,9 @@ type laneEdits struct {
 	// Listed is the store's lanes at the last commit, if HasListed.
 	Listed    []chain.Lane `json:"listed,omitempty"`
 	HasListed bool         `json:"has_listed,omitempty"`
-	// Revision is the chain revision of the last edit.
-	Revision uint64 `json:"revision,omitempty"`
+	// Revision is the chain revision of the last edit, and Previous the lanes before it.
+	Revision uint64       `json:"revision,omitempty"`
+	Previous []chain.Lane `json:"previous,omitempty"`
 	// Days have a source that the edits have left outside the lanes: a lane that is no longer expected, or direct posts.
 	Days daySet `json:"days,omitempty"`
 	// MissingDays lack a lane that may no longer be listed, so only control totals or a clearing end their gap.
@@ -26,20 +27,28 @@ type laneEdits struct {
 
 // applyLaneEdits compares the store's lanes with those of the last commit, and reports whether they differ.
 func (e *engine) applyLaneEdits() bool {
-	lanes, edits := &e.state.Lanes, &e.state.Lanes.Edits
+	edits := &e.state.Lanes.Edits
 	previous, hasPrevious := edits.Listed, edits.HasListed
 	edits.Listed, edits.HasListed = e.store.Lanes, true
 	if slices.EqualFunc(previous, e.store.Lanes, areLanesEqual) {
 		return false
 	}
 	e.needsCheckpoint = true
-	if !hasPrevious || e.builder.recordingSince == 0 && e.state.EarliestTime == 0 {
+	if !hasPrevious {
 		return false
 	}
-	edits.Revision = e.catalog.Revision
-	now := e.clock.readTime().now
-	for day := e.getDay(minNonzero(e.builder.recordingSince, e.state.EarliestTime)); day <= e.getDay(now.Unix()); day++ {
-		before, after := listExpectedLanes(previous, day), listExpectedLanes(e.store.Lanes, day)
+	edits.Revision, edits.Previous = e.catalog.Revision, previous
+	e.applyLastEdit(minNonzero(e.builder.recordingSince, e.state.EarliestTime), func(day cell.Day) bool {
+		return e.state.Activity[day] != nil
+	})
+	return true
+}
+
+// applyLastEdit applies the last edit to the days from recordingSince, in Unix seconds, unless that is 0.
+func (e *engine) applyLastEdit(recordingSince int64, mayHaveSales func(cell.Day) bool) {
+	lanes, now := &e.state.Lanes, e.clock.readTime().now
+	for day := e.getDay(recordingSince); recordingSince != 0 && day <= e.getDay(now.Unix()); day++ {
+		before, after := listExpectedLanes(lanes.Edits.Previous, day), listExpectedLanes(e.store.Lanes, day)
 		start, end := e.store.Calendar.GetDayBounds(day)
 		for _, id := range before {
 			if !slices.Contains(after, id) {
@@ -49,11 +58,10 @@ func (e *engine) applyLaneEdits() bool {
 		if slices.ContainsFunc(after, func(id string) bool { return !slices.Contains(before, id) }) {
 			lanes.CoveredDays.remove(day, day)
 		}
-		if len(before) == 0 && len(after) > 0 && e.state.Activity[day] != nil {
-			edits.Days.add(day, day)
+		if len(before) == 0 && len(after) > 0 && mayHaveSales(day) {
+			lanes.Edits.Days.add(day, day)
 		}
 	}
-	return true
 }
 
 // removeLaneFromDay follows an edit after which the lane id is not expected on day, which has run from start to end.
@@ -67,11 +75,13 @@ func (e *engine) removeLaneFromDay(id string, day cell.Day, start, end time.Time
 }
 
 // adoptLaneEdits keeps the gaps of adopted whose lane may no longer be listed. A writer that knew this disk's last edit
-// has judged it with its own cursors, which are the later ones.
+// has judged it with its own cursors, which are the later ones. Any other has covered its days with the previous lanes.
 func (e *engine) adoptLaneEdits(base *wire.Summary, missingDays daySet) {
 	edits := &e.state.Lanes.Edits
 	if base.ChainRevision >= edits.Revision {
 		edits.Days, edits.MissingDays = nil, nil
+	} else {
+		e.applyLastEdit(base.RecordingSince, func(cell.Day) bool { return true })
 	}
 	if base.ChainRevision == e.catalog.Revision {
 		missingDays = missingDays.intersect(e.listOutsideDays())

@@ -84,3 +84,24 @@ func TestClearingCoversOnlyTheReleasedTimeOfItsDay(t *testing.T) {
 		s.requireGaps("cleared 1..1, missing_lane 2..2")
 	}
 }
+
+func TestSuccessorAppliesALaneEditThatTheAdoptedVersionPrecedes(t *testing.T) {
+	for name, lanes := range map[string][]chain.Lane{
+		"deletion": {{ID: "a"}}, "addition": {{ID: "a"}, {ID: "b"}, {ID: "c"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSyncedLaneStore(t)
+			s.sendThrough(s.b, newSales("unsent", 20, oneDay+10*time.Hour)...)
+			s.replaceDisk(nil)
+			s.config.Catalog = s.config.Catalog.Clone()
+			s.config.Catalog.Revision++
+			s.setLanes(lanes...)
+			s.syncAsNewProcess()
+			s.reportUntil(2*oneDay+8*time.Hour, s.a)
+			missingDays := s.engine.builder.gaps[wire.Gap_MISSING_LANE]
+			if !missingDays.contains(getTestDay(1)) || missingDays.contains(getTestDay(0)) != (name == "addition") {
+				t.Errorf("the gaps are %q, expected a missing lane on each day that it has not reported", s.formatGaps())
+			}
+		})
+	}
+}

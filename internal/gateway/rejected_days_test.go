@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -62,5 +63,18 @@ func TestVoidCancelsTheSavedPartsOfAReceiptWithoutItsFirst(t *testing.T) {
 		if recorded := s.getRecorded(); recorded.SalesCents != 2000 || recorded.RefundCents != 0 {
 			t.Errorf("the totals are %+v after the first part, expected sales of 2000 cents and no refund", recorded)
 		}
+	}
+}
+
+func TestLineWithoutADateIsAGapOfClosedDaysToo(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is no gap`) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradeDays(0, 0)
+	_, err := s.Ingest(parseLines(t, []byte(`{"id":"late","time":"4 January"}`)), false)
+	s.requireNoError(err)
+	if !s.hasGapOnDay(0) {
+		t.Error("day 0 is no gap")
 	}
 }

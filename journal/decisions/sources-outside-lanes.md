@@ -23,5 +23,5 @@ as lacking the removed lane; the writer that knew the edit has the better record
 **Costs.** After a takeover, a marked day needs its source and its totals again, and the earlier days of the window stay unverified with it.
 Removing a lane makes the current day a gap unless the lane has signed off. The mark has no count and no time.
 
-**Left open.** A successor on an empty disk cannot know of a lane that was deleted after the adopted version was written. It keeps that version's
-`missing_lane` gaps if its catalog is newer, but takes the remaining lanes as proof of the other days.
+**Left open.** A successor applies its last edit to an adopted version of an earlier revision. If its bundle already has the edit, it cannot know of the deleted lane. It keeps that version's
+`missing_lane` gaps, but takes the remaining lanes as proof of the other days.

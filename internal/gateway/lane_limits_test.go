@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+func TestReplayRejectsAFutureLineWithoutItsConfirmationTime(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the sales are 8700 cents, expected 8000`) {
+		return
+	}
+	s := newSyncedLaneStore(t)
+	s.sendThrough(s.a, newSale("misdated", 3*oneDay+10*time.Hour, 700))
+	s.resolveRejections("misdated")
+	s.reportUntil(5*oneDay, s.a, s.b)
+	s.syncAsNewProcess()
+	s.takeOverAt(6 * oneDay)
+	if cents := s.getRecorded().SalesCents; cents != 8000 {
+		t.Errorf("the sales are %d cents, expected 8000", cents)
+	}
+}
+
+func TestSuccessorWithANewBundleFlagsTheDayOfADeletedLane(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is exact without the deleted lane`) {
+		return
+	}
+	s := newSyncedLaneStore(t)
+	s.sendThrough(s.b, newSales("unsent", 20, oneDay+10*time.Hour)...)
+	s.a.lines = append(s.a.lines, s.b.lines[:40]...) // It has copies of the released sales.
+	s.config.Catalog = s.config.Catalog.Clone()
+	s.config.Catalog.Revision++
+	s.config.Catalog.Stores[0].Lanes = []chain.Lane{{ID: "a"}}
+	s.replaceDisk(nil)
+	s.syncAsNewProcess()
+	s.reportUntil(2*oneDay+8*time.Hour, s.a)
+	if !s.isFlagged(1) {
+		t.Error("day 1 is exact without the deleted lane")
+	}
+}
+
+func TestMismatchOfADirectCloseOutlastsAnImmediateOfflineLoss(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is exact despite its mismatch`) {
+		return
+	}
+	s := newSyncedLaneStore(t)
+	s.sendControlTotals(0, ControlTotals{SalesCents: new(int64(9000))})
+	s.takeOverAt(2*oneDay + 8*time.Hour)
+	if !s.isFlagged(0) {
+		t.Error("day 0 is exact despite its mismatch")
+	}
+}
+
+func TestReusedIDCountsAlthoughItsReturnHasOvertakenIt(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the sale is rejected as conflict`) {
+		return
+	}
+	const reuseTime = 40*oneDay + 9*time.Hour
+	s := newLaneStore(t) // It has no ack, so like a successor it deletes no raw data.
+	s.confirmInRelay(s.a, s.a, 0, newSale("wrapped", 0, 500))
+	s.reportUntil(reuseTime, s.a, s.b)
+	s.sendThrough(s.b, newReturn("refund", "wrapped", reuseTime, 700))
+	s.confirmInRelay(s.a, s.a, reuseTime, newSale("wrapped", reuseTime, 700))
+	for _, rejected := range s.sendThrough(s.a).Rejected {
+		t.Errorf("the sale is rejected as %s", rejected.Code)
+	}
+}
