@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 const (
@@ -133,4 +134,16 @@ func TestVoidOfAnUnknownIDIsARefundInEverySum(t *testing.T) {
 	s.withTrust().checkImport("12800", "", journalMapping, unknownVoid+liveVoid)
 	s.withTotals("2027-01-05,2000,700,1,3").checkImport("14800", "", journalMapping,
 		strings.Replace(repeatRow(liveSale, 20, 1), "01-04", "01-05", 1))
+}
+
+func TestTillsReturnOfAnImportedSaleFlagsItsDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `isExact\(2027-01-04\) is true`) {
+		return
+	}
+	s := newTestStore(t, testCatalog)
+	must(s.withTotals(journalTotals).importFiles(journalMapping, journalHeader+repeatRow(journalRow, 10, 10)))
+	s.postLines(`{"id":"T0090","type":"return","original_id":"T0010","time":"2027-01-05T16:00:07Z",` +
+		`"lines":[{"category":"milk","units":1,"amount_cents":1000}]}`)
+	s.closeDay("2027-01-05", map[string]int{})
+	s.checkExactness("2027-01-04", false)
 }

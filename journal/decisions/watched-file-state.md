@@ -31,14 +31,17 @@ Nothing shows whether a till appended in the second before a truncation. Flaggin
 So a file that was written within a minute, and then observed unchanged for an hour, may be overwritten. Once a file has been seen to grow, it always needs a copy.
 
 Nothing lists the files that came and went while the relay was down. The directory's time shows only its last change, and flagging each change would flag every store whose till creates its journal before the relay starts.
-The downtime is a gap if the directory has changed and has no new name, or if some file has stayed no longer than the downtime before.
+The downtime is a gap if the directory has changed and has the same names, or if some file has stayed no longer than the downtime before.
+
+A known file that is gone after a downtime may have grown first. Flagging each would flag every day of a store whose retention job runs at boot.
+So the removal of a file is no loss if it had been idle for two days, while another was written.
 
 Content that is written to an empty journal and removed again between two listings leaves no trace.
 
 ## Costs
 
 - A truncation whose copy is outside the pattern flags its day, and so does a file that is overwritten with other receipts more often than hourly.
-- Any file that is removed while the relay is down flags that time and the day before, even an old one.
+- A recent file that is removed while the relay is down flags that time.
 - Each file in the directory has a record of a few hundred bytes, in memory and in the outbox's state.
 - A CSV export of over 16 MiB whose rows are not grouped by receipt can give conflicts, and needs an import.
 

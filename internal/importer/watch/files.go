@@ -53,6 +53,8 @@ type listedFile struct {
 	// handle is nil for the files that have been idle longest, if there are too many.
 	handle    *os.File
 	isPresent bool
+	// isLinked is set if it has a name in any directory.
+	isLinked bool
 	// idleSince is when a poll last saw another name, size or modification time.
 	idleSince time.Time
 	// overwritten has its status before each truncation or rewrite since the last takeListing.
@@ -294,7 +296,7 @@ func (f *listedFile) applyInfo(name string, info fs.FileInfo, isPresent bool, no
 	if name != f.Name || isPresent != f.isPresent || status.Size != f.Size || status.ModifiedAt != f.ModifiedAt {
 		f.idleSince = now
 	}
-	f.fileStatus, f.isPresent = status, isPresent
+	f.fileStatus, f.isPresent, f.isLinked = status, isPresent, getSystemStatus(info).Nlink > 0
 }
 
 func (id fileID) String() string { return fmt.Sprint(id.Device, ":", id.Inode) }

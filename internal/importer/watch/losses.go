@@ -128,7 +128,7 @@ func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool
 	}
 	file.fileRecord = fileRecord{
 		Status: file.Status, Position: file.Position.Truncate(), Unread: file.Unread, ListedAt: file.ListedAt,
-		Mapping: w.mappingHash, IsAppended: file.IsAppended, IsRotated: file.IsRotated,
+		WrittenAt: file.WrittenAt, Mapping: w.mappingHash, IsAppended: file.IsAppended, IsRotated: file.IsRotated,
 	}
 	if status.Name != file.Status.Name && file.listed.isPresent { // The inode can have been reused.
 		file.Position, file.IsAppended, file.IsRotated = importer.JournalPosition{}, false, false
@@ -136,10 +136,17 @@ func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool
 	file.problem, file.isChanged, file.isNew, file.nextReadAt = nil, true, true, time.Time{}
 }
 
+// isSuperseded reports whether the tills had left file for another long before the listing at lastSeenAt. Its removal
+// by a retention job is then no loss, even while the relay is down. latestWrittenAt is that of all files.
+func (f *watchedFile) isSuperseded(lastSeenAt, latestWrittenAt time.Time) bool {
+	return f.IsFinished && f.Unread.isEmpty() && lastSeenAt.Sub(f.WrittenAt) >= 2*gapDelay &&
+		latestWrittenAt.Sub(f.WrittenAt) >= gapDelay
+}
+
 // checkUnobservedTime adds a loss if a file may have entered and left the directory between two listings. The
-// directory has changed, so that is possible if no file is new, or if files have stayed no longer before.
-func (w *Watcher) checkUnobservedTime(interval time.Duration, hasNewName bool) {
-	if interval > 0 && (!hasNewName || w.state.MinResidence > 0 && w.state.MinResidence <= interval+2*pollInterval) {
+// directory has changed, so that is possible if no known name has, or if files have stayed no longer before.
+func (w *Watcher) checkUnobservedTime(interval time.Duration, hasOtherNames bool) {
+	if interval > 0 && (!hasOtherNames || w.state.MinResidence > 0 && w.state.MinResidence <= interval+2*pollInterval) {
 		w.losses = append(w.losses, loss{
 			period: period{}.include(w.previousListingTime.Add(-exportLag), w.state.StoreTime),
 			reason: fmt.Sprintf("files may have left the directory in %s without a listing", interval.Round(time.Second)),

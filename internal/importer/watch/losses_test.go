@@ -238,3 +238,46 @@ func TestCloseWaitsForTheLastReceipts(t *testing.T) {
 		f.requireSuccess(f.watcher.FlushDay(f.Context(), f.getDay(saleTime)-1))
 	})
 }
+
+func TestTillMayGoOnWritingToAFileThatIsMovedAway(t *testing.T) {
+	runWatcher(t, func(f *fixture) {
+		f.requireSuccess(os.Mkdir(f.getPath("archive"), 0o700))
+		f.moveFile("journal", f.getPath("archive/journal"))
+		f.requireSaved(time.Minute, "2:100", true)
+		f.appendText("archive/journal", formatRows(3))
+		f.requireSaved(2*idleTimeout, "3:100", true)
+		f.kill()
+		f.startWatcher()
+		f.requireGaps(3 * rotationDelay)
+	})
+}
+
+func TestExportMayBeOverwrittenSoonAfterAStart(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendText("export", formatLines(1))
+		f.startWatcher()
+		f.stop()
+		time.Sleep(oneDay)
+		f.startWatcher()
+		f.writeText("export", formatLines(2))
+		f.requireSaved(3*rotationDelay, "1:100 2:100", true)
+	})
+}
+
+func TestOnlyASupersededFileMayBeRemovedWhileTheRelayIsDown(t *testing.T) {
+	for name, expected := range map[string][]cell.Day{"0": nil, "2": {1, 2, 3}} {
+		runFixture(t, func(f *fixture) {
+			for day := range 3 {
+				f.appendText(fmt.Sprint(day), formatLines(day))
+				f.stampTimes(".")
+				f.startWatcher()
+				f.requireGaps(2 * idleTimeout)
+				f.stop()
+				time.Sleep(oneDay)
+			}
+			f.archiveFile(name)
+			f.startWatcher()
+			f.requireGaps(3*rotationDelay, expected...)
+		})
+	}
+}

@@ -78,8 +78,9 @@ type fileRecord struct {
 	// Mapping is the hash of the mapping of the last read. Scheme is that of the saved receipts, or mixedScheme, or 0.
 	Mapping uint64 `json:"mapping,omitzero"`
 	Scheme  uint32 `json:"scheme,omitzero"`
-	// ListedAt is the system time of the first listing that had the file.
-	ListedAt time.Time `json:"listed_at"`
+	// ListedAt is the system time of the first listing that had the file, and WrittenAt of the first with its content.
+	ListedAt  time.Time `json:"listed_at"`
+	WrittenAt time.Time `json:"written_at"`
 	// LegacySize is the number of bytes whose whole receipts release 0.5.0 has saved, until they are fingerprinted.
 	LegacySize int64 `json:"legacy_size,omitzero"`
 	// InitialEnd follows the text that the file had before the lane's outbox was created, or is -1 until that is read.
@@ -108,7 +109,10 @@ type watchedFile struct {
 	isInterrupted bool
 	// isNew is set until the first read of its content, and hasMore if the last read has left a remainder.
 	isNew, hasMore bool
-	problem        error
+	// isArchived is set while a finished file outside the directory stays open. It has no annotation, since a restart
+	// cannot find it.
+	isArchived bool
+	problem    error
 	// The annotation lacks a change if isChanged is set, or one that can wait if isDeferred is.
 	isChanged, isDeferred bool
 }
@@ -165,7 +169,7 @@ func (w *Watcher) saveState(isFinal bool) error {
 		w.state.SystemTime.Sub(w.savedState.SystemTime).Abs() >= saveInterval ||
 		w.state.StoreTime.Sub(w.savedState.StoreTime).Abs() >= saveInterval
 	for _, file := range w.files {
-		if file.isChanged || file.isDeferred && isDue {
+		if !file.isArchived && (file.isChanged || file.isDeferred && isDue) {
 			stageValue(file.getAnnotationName(), file.fileRecord)
 			file.isChanged, file.isDeferred = false, false
 		}

@@ -173,18 +173,23 @@ func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore 
 
 // applyListing brings the records up to current, and accounts for the content that has gone since the last.
 func (w *Watcher) applyListing(current listing) {
+	lastSeenAt, latestWrittenAt := w.state.SystemTime, time.Time{}
 	w.previousListingTime, w.state.observation, w.listedAt = w.state.StoreTime, current.observation, current.listedAt
 	w.markers = markerIndex{}
 	for _, lost := range w.losses {
 		w.markers.addMarkers(lost.markers, nil)
 	}
-	hasNewName, isNameInUse := false, map[string]bool{}
+	hasOtherNames, isNameInUse := false, map[string]bool{}
 	for id, listed := range current.files {
 		isNameInUse[listed.Name] = isNameInUse[listed.Name] || listed.isPresent
 		if w.files[id] == nil {
 			w.addFile(id, listed)
 		}
-		hasNewName = hasNewName || w.files[id].Status.Name != listed.Name
+		file := w.files[id]
+		hasOtherNames = hasOtherNames || file.Status.Name != listed.Name || file.listed.isPresent != listed.isPresent
+		if file.WrittenAt.After(latestWrittenAt) {
+			latestWrittenAt = file.WrittenAt
+		}
 	}
 	for id, listed := range current.files {
 		file := w.files[id]
@@ -192,6 +197,11 @@ func (w *Watcher) applyListing(current listing) {
 		if hasLeft && listed.Size > 0 && !file.ListedAt.IsZero() {
 			residence := max(current.SystemTime.Sub(file.ListedAt), pollInterval)
 			w.state.MinResidence = min(cmp.Or(w.state.MinResidence, residence), residence)
+		}
+		if !listed.isPresent && listed.handle == nil && file.isSuperseded(lastSeenAt, latestWrittenAt) {
+			w.lister.releaseFile(id, listed.fileStatus)
+			w.forgetFile(file)
+			continue
 		}
 		file.isInterrupted = current.isInterrupted || file.isInterrupted && !file.Unread.isEmpty()
 		w.markers.addMarkers(file.Markers, file)
@@ -201,7 +211,7 @@ func (w *Watcher) applyListing(current listing) {
 		w.obsoleteAnnotations[name] = true
 	}
 	clear(w.legacyAnnotations)
-	w.checkUnobservedTime(current.unobservedTime, hasNewName)
+	w.checkUnobservedTime(current.unobservedTime, hasOtherNames)
 }
 
 func (w *Watcher) addFile(id fileID, listed listedFile) {
@@ -221,7 +231,7 @@ func (w *Watcher) applyStatus(file *watchedFile, listed listedFile) {
 	hasMoved := previous.Name != "" && previous.Name != listed.Name || file.listed.isPresent != listed.isPresent
 	isGone := !listed.isPresent && listed.handle == nil
 	if wasRead {
-		file.idleTime = w.getIdleTime(file)
+		file.idleTime = w.state.SystemTime.Sub(file.WrittenAt)
 	}
 	file.Status, file.listed, file.IsRotated = listed.fileStatus, listed, file.IsRotated || hasMoved
 	if previous == file.Status && !isGone && listed.overwritten == nil {
@@ -230,6 +240,13 @@ func (w *Watcher) applyStatus(file *watchedFile, listed listedFile) {
 	hasContent := func(status fileStatus) bool {
 		return status.Size == previous.Size && status.ModifiedAt == previous.ModifiedAt &&
 			status.HeadHash == previous.HeadHash
+	}
+	if !hasContent(file.Status) {
+		file.WrittenAt = w.state.SystemTime
+	}
+	if file.isArchived {
+		file.isArchived, file.isChanged = false, true
+		delete(w.obsoleteAnnotations, file.getAnnotationName())
 	}
 	file.Unread, file.isDeferred = file.Unread.include(w.previousListingTime, w.state.StoreTime), true
 	file.IsFinished, file.isChanged = file.IsFinished && hasContent(file.Status), file.isChanged || hasMoved
@@ -266,7 +283,11 @@ func (w *Watcher) listInOrder() []*watchedFile {
 // advanceFiles also releases the files that have left the directory, once they are finished or continued by another.
 func (w *Watcher) advanceFiles(ctx context.Context) (hasMore bool, err error) {
 	files, latestByName := w.listInOrder(), map[string]*watchedFile{}
+	absentCount := 0
 	for _, file := range files {
+		if !file.listed.isPresent {
+			absentCount++
+		}
 		if latest := latestByName[file.Status.Name]; latest == nil || file.ListedAt.After(latest.ListedAt) {
 			latestByName[file.Status.Name] = file
 		}
@@ -283,8 +304,14 @@ func (w *Watcher) advanceFiles(ctx context.Context) (hasMore bool, err error) {
 		}
 		isDone := isContinued || !file.listed.isPresent && file.IsFinished && file.Unread.isEmpty() &&
 			w.getIdleTime(file) >= rotationDelay
-		if isDone && w.lister.releaseFile(file.id, file.Status) {
+		// A till that has the file open goes on writing to it, wherever it is moved.
+		mayGrow := !isContinued && file.listed.isLinked && w.getIdleTime(file) < gapDelay &&
+			absentCount <= w.lister.openLimit/descriptorRatio
+		if isDone && mayGrow && !file.isArchived {
+			file.isArchived, w.obsoleteAnnotations[file.getAnnotationName()] = true, true
+		} else if isDone && !mayGrow && w.lister.releaseFile(file.id, file.Status) {
 			w.forgetFile(file)
+			absentCount--
 		}
 		hasMore = hasMore || file.hasMore && !time.Now().Before(file.nextReadAt)
 	}
