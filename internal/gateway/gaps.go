@@ -88,6 +88,7 @@ func (e *engine) refreshCoverage() {
 	}
 	e.refreshRecordingSince()
 	e.refreshLaneCoverage()
+	e.listOverdueVoids()
 	e.addWaitingGaps()
 	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
 	e.forgetEvictedRefunds(e.listReconciledDays())

@@ -18,8 +18,9 @@ import (
 )
 
 // A loss flags one correction window. A lost void can reverse a return of the window before it, whose sale is another
-// window older. An outbox keeps four more days, so that a replay starts with a whole day in every lane.
-const replayWindowCount, replayMarginDays = 3, 4
+// window older. The margin is for an offline store and for days that postings join. An outbox keeps two more days, so
+// that a replay starts with a whole day in every lane.
+const replayWindowCount, replayMarginDays = 3, 6
 
 // LaneReport is the result of a lane's batch.
 type LaneReport struct {

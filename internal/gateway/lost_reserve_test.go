@@ -108,3 +108,18 @@ func TestVoidInTheOpenHourPostsNoSaleLate(t *testing.T) {
 		}
 	}
 }
+
+func TestVoidCancelsTheTenthSaleOfADayWithoutAReserve(t *testing.T) {
+	s := newTestStore(t)
+	s.advanceTo(10 * time.Hour)
+	s.send(newSales("settled", 20, 9*time.Hour)...)
+	s.settle()
+	s.advanceTo(12 * time.Hour)
+	s.send(newSales("open", 9, 12*time.Hour)...)
+	s.advanceTo(12*time.Hour + 10*time.Minute)
+	tenth := newSales("tenth", 10, 12*time.Hour)[9]
+	s.send(tenth, newVoid("void", tenth.ID, 12*time.Hour))
+	if recorded := s.getRecorded(); recorded.Footfall != 29 || recorded.RefundCents != 0 {
+		t.Errorf("the recorded totals are %+v, expected 29 sales and no refund", recorded)
+	}
+}

@@ -138,7 +138,7 @@ func selectUnderivedFacts(summary *wire.Summary) *wire.Summary {
 				gap.Reason == wire.Gap_MISSING_LANE
 		}),
 		Caveats: slices.DeleteFunc(slices.Clone(summary.GetCaveats()), func(caveat *wire.Caveat) bool {
-			return caveat.Kind != wire.Caveat_OUTDATED_CATALOG
+			return caveat.Kind != wire.Caveat_OUTDATED_CATALOG && caveat.Kind != wire.Caveat_OUTSIDE_LANES
 		}),
 	}
 }

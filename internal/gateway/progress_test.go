@@ -70,3 +70,13 @@ func TestRebuildKeepsTheUnsentMarkOfAnImport(t *testing.T) {
 		})
 	}
 }
+
+func TestLossOfBothCheckpointsKeepsTheMarkOfASourceOutsideTheLanes(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	_, err := s.MarkUnverified([]cell.Day{getTestDay(0)})
+	s.requireNoError(err)
+	s.loseBothCheckpoints()
+	if !s.engine.hasOutsideSource(getTestDay(0)) {
+		t.Errorf("the caveats are %v, expected OUTSIDE_LANES on day 0", s.GetSummary().Caveats)
+	}
+}

@@ -24,6 +24,8 @@ type RejectedEntry struct {
 	ConfirmedAt time.Time `json:"confirmed_at,omitzero"`
 	// HidesNoAmount marks an entry whose days are no gaps.
 	HidesNoAmount bool `json:"hides_no_amount,omitempty"`
+	// AwaitsLanes marks a void with an amount that is no gap only because a lane may still deliver its original.
+	AwaitsLanes bool `json:"awaits_lanes,omitempty"`
 	// IsMalformedVoid marks a malformed line whose type is "void", and which has an ID or a recorded original.
 	IsMalformedVoid bool `json:"is_malformed_void,omitempty"`
 	// HasDerivedID marks a transaction whose id an import has derived.

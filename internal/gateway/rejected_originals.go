@@ -52,6 +52,27 @@ func (e *engine) findRevisedDays(entry *RejectedEntry) error {
 	return err
 }
 
+// listOverdueVoids makes a gap of each void that still lacks its original after every lane has reported its time. Lanes
+// are not ordered among each other, and an earlier gap would outlast a takeover. Until then the day is not exact.
+func (e *engine) listOverdueVoids() {
+	for index := range e.rejected.Entries {
+		entry := &e.rejected.Entries[index]
+		if !entry.AwaitsLanes || entry.Transaction.Time.Unix() >= e.builder.releasedThrough {
+			continue
+		}
+		day := e.getDay(entry.Transaction.Time.Unix())
+		isReplayed := e.state.Recovery.IsProven(day) || e.isCoveredUntil(day, e.state.Lanes.LossTime)
+		if !isReplayed || e.builder.gaps[wire.Gap_MISSING_LANE].contains(day) {
+			continue
+		}
+		var days daySet
+		entry.HidesNoAmount = entry.HidesNoAmount && e.wasVoidApplied(day)
+		entry.addDaysTo(&days)
+		e.rejected.addUnverifiedDays(days)
+		entry.AwaitsLanes, e.rejected.needsSnapshot = false, true
+	}
+}
+
 // listRefundsOfMissingSales returns the days with a refund whose unknown original may be a rejected transaction, or one
 // that a lane has not delivered.
 func (e *engine) listRefundsOfMissingSales() (days []cell.Day) {

@@ -81,6 +81,9 @@ func (e *engine) saveRejection(
 func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arrival) RejectedEntry {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
 	entry.HidesNoAmount, entry.HasDerivedID = rejected.hidesNoAmount, rejected.hasDerivedID
+	if rejected.lacksOriginal && !entry.HidesNoAmount && arrived.isFromLane {
+		entry.HidesNoAmount, entry.AwaitsLanes = true, true
+	}
 	entry.OriginalID = getUnknownOriginalID(line, rejected, arrived.originalID)
 	if line.Type == pos.Void && !rejected.lacksOriginal {
 		entry.ReceiptID = arrived.originalID

@@ -27,3 +27,8 @@ Totals from tills that lack a service desk's imported returns now differ after a
 An adoption replaced all own cells. It now keeps a day that the central state neither has nor lists as exact, if the log cannot produce it again.
 Restoring only its sums, as for deleted days, would lose its hours and categories, and post it late to another day.
 A day that the central state has with fewer sales cannot be merged, since the two may share sales. It becomes a gap.
+
+## The model
+
+`recovery.TestRandomLossesLowerNoAmountWithoutAVoid` adds joint restores of a gateway and an outbox, directory swaps and imports to the failover model. It requires that no group's sales or refunds paid fall by more than the journal's voids explain.
+Its restored outbox claims the time that it has lost, so after such a restore it no longer checks that exact days are whole.

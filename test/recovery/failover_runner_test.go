@@ -54,6 +54,10 @@ type failoverRunner struct {
 	faultRate, pushLossRate float64
 	maxReceiptCount         int
 	losesOutboxes           bool
+	// hasFalseClaim is set once an outbox may claim time whose lines it lacks, so that an exact day can lack unsent ones.
+	hasFalseClaim bool
+	// checkChange is nil, or a further check of each saved version.
+	checkChange func(previous, current *version)
 	// exceedsReplay is set once mayExceedReplay has held.
 	exceedsReplay bool
 	// written has the transactions that the writer of some saved version had received.

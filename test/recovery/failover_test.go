@@ -56,6 +56,9 @@ func (r *failoverRunner) checkWrittenVersion(m *machine, current *version) {
 		r.writeTrace("    %s, version %d of %s: %s", formatTime(r.now), current.summary.Version, m.name,
 			current.formatChanges(previous))
 	}
+	if r.checkChange != nil {
+		r.checkChange(previous, current)
+	}
 	if !r.isPrivacyExempt && current.summary.Digest != previous.summary.GetDigest() {
 		requireNoError(checkPrivacy(previous, current, r.journal, newDaySet(0, maxDay)))
 	}
@@ -70,7 +73,9 @@ func (r *failoverRunner) checkWrittenVersion(m *machine, current *version) {
 	upperBounds := *current
 	upperBounds.finalDays = 0
 	requireNoError(cmp.Or(checkSums(current), checkTotals(&upperBounds, r.getOracle(len(r.journal)))))
-	r.checkExactDays(m, current)
+	if !r.hasFalseClaim {
+		r.checkExactDays(m, current)
+	}
 }
 
 // mayExceedReplay reports whether a flag of v may need older transactions than a replay has at now: late postings have

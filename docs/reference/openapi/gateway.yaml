@@ -339,6 +339,7 @@ paths:
                         other_day: {type: string, format: date, description: "The day of arrival or the date by another clock, also a gap."}
                         possible_days: {type: array, items: {type: string, format: date}, description: "The other days that a line without a valid time may be of, also gaps."}
                         confirmed_at: {type: string, format: date-time, description: "When a relay confirmed a line that it has sent again."}
+                        awaits_lanes: {type: boolean, description: "If true, the void becomes a gap once every lane has reported its time."}
                         hides_no_amount: {type: boolean, description: "If true, neither day is a gap."}
                         derived_id: {type: boolean, description: An import has derived the id.}
                         is_malformed_void: {type: boolean, description: "If true, control totals do not end its gap."}

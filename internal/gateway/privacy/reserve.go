@@ -23,6 +23,9 @@ func (r *run) trackOpenBuyers(plan *dayPlan, held []item) {
 			r.addReserveCents(i.entry, i.line.Cents)
 		}
 	}
+	if len(r.reserveBuyers[plan.day]) < r.minShoppers { // The day has no reserve to break.
+		delete(r.reserveBuyers, plan.day)
+	}
 }
 
 func (b *Buffer) addReserveCents(sale *entry, cents int64) {

@@ -1,0 +1,181 @@
+package recovery
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/gateway"
+	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/vfs/memfs"
+)
+
+const (
+	actionBackUpStore  action = "back_up_store"
+	faultJointRestore  action = "joint_restore"
+	faultDirectorySwap action = "directory_swap"
+	inputImportedLines action = "imported_lines"
+)
+
+// storeBackup is a copy of one machine, with its gateway's disk and its outbox.
+type storeBackup struct {
+	machineImage
+	outbox outbox
+}
+
+// decreaseRunner is a failoverRunner whose replays can lack acked transactions. A restored outbox claims the time that
+// it has lost, which is worse than a real one. No central amount may fall unless the journal has a void for it.
+type decreaseRunner struct {
+	*failoverRunner
+	backup *storeBackup
+}
+
+func TestRandomLossesLowerNoAmountWithoutAVoid(t *testing.T) {
+	runSeeds(t, listSeeds(*failoverSeedCount), func(seed uint64) (map[string]int, error) {
+		r := newDecreaseRunner(seed, nil)
+		return r.counters, r.runHistory()
+	}, func(t *testing.T, seed uint64, err error) {
+		if *traces {
+			err = newDecreaseRunner(seed, t.Output()).runHistory()
+		}
+		t.Errorf("seed %d: %v", seed, err)
+	})
+}
+
+func newDecreaseRunner(seed uint64, trace io.Writer) *decreaseRunner {
+	r := &decreaseRunner{failoverRunner: newFailoverRunner(seed, trace)}
+	r.losesOutboxes, r.faultRate, r.maxReceiptCount = false, min(r.faultRate, 0.1), min(r.maxReceiptCount, 24)
+	r.checkChange = r.checkDecreases
+	return r
+}
+
+func (r *decreaseRunner) runHistory() error {
+	return catchFailure(func() {
+		r.startMachine(r.machines[0])
+		for r.now < 4*window {
+			interval := r.pickDuration(pickOne(r.random, time.Hour, maxStepInterval, maxStepInterval))
+			r.now += interval
+			r.addReceipts(min(interval, 40*time.Minute))
+			for _, m := range r.machines {
+				r.runMachine(m)
+			}
+			if m := pickOne(r.random, r.machines[:]...); m.gateway != nil && r.drawEvent(0.3) {
+				r.runAction(m, pickOne(r.random,
+					actionBackUpStore, actionBackUpStore, faultJointRestore, faultDirectorySwap, inputImportedLines))
+			}
+			for r.drawEvent(r.faultRate) {
+				r.injectMachineFault()
+			}
+		}
+	})
+}
+
+func (r *decreaseRunner) runAction(m *machine, kind action) {
+	if kind == faultJointRestore && r.backup == nil {
+		return
+	}
+	r.writeTrace("%s: %s, machine %s", formatTime(r.now), kind, m.name)
+	r.counters[string(kind)]++
+	switch kind {
+	case actionBackUpStore:
+		r.backup = &storeBackup{machineImage{m.disk.CopyFiles(), maps.Clone(m.received)}, r.outboxes[1]}
+		r.backup.outbox.lines = slices.Clone(r.outboxes[1].lines)
+	case faultJointRestore:
+		r.stopMachine(m)
+		r.backup.outbox.lossCount, r.hasFalseClaim = r.outboxes[1].lossCount+1, true
+		m.machineImage, r.outboxes[1], r.backup = r.backup.machineImage, r.backup.outbox, nil
+		r.startMachine(m)
+	case faultDirectorySwap:
+		r.swapDirectory(m)
+	default:
+		r.importLines(m)
+	}
+}
+
+// swapDirectory empties or restores the directory of m during a write, which fails.
+func (r *decreaseRunner) swapDirectory(m *machine) {
+	m.machineImage = machineImage{received: map[*transaction]bool{}}
+	if r.backup != nil && r.drawEvent(0.5) {
+		m.machineImage, r.backup = r.backup.machineImage, nil
+	}
+	replacement := *memfs.New(m.files)
+	m.disk.SetWriteHook(func() error {
+		*m.disk = replacement
+		return syscall.EIO
+	})
+	if _, err := m.gateway.MarkUnverified(nil); err == nil {
+		requireNoError(errors.New("the write to the detached directory succeeded"))
+	}
+}
+
+// importLines imports a sale and an unlinked return of yesterday, which no outbox has. Nothing refers to either.
+func (r *decreaseRunner) importLines(m *machine) {
+	for _, kind := range []pos.Type{pos.Sale, pos.Return} {
+		added := r.addBasket(kind, max(r.now-oneDay, 0))
+		r.receipts = r.receipts[:len(r.receipts)-1]
+		added.Key = "imported-" + added.Key + "-" + string(kind) + formatTime(r.now)
+		line := buildLine(added.transaction)
+		line.Number = 1
+		report, err := m.gateway.Ingest([]pos.Line{line}, true)
+		if errors.Is(err, gateway.ErrMarkNotCopied) {
+			r.runMachine(m)
+			if m.gateway == nil {
+				return
+			}
+			report, err = m.gateway.Ingest([]pos.Line{line}, true)
+		}
+		if !errors.Is(err, gateway.ErrMarkNotCopied) {
+			requireNoError(err)
+		}
+		if report.Accepted == 1 {
+			r.journal, m.received[added.transaction] = append(r.journal, added.transaction), true
+			r.counters["imported_"+string(kind)]++
+		}
+	}
+}
+
+// checkDecreases compares the checksums of the units, which are positive in each line, even one with negative cents.
+func (r *decreaseRunner) checkDecreases(previous, current *version) {
+	voided := r.sumVoidedChecksums()
+	for _, group := range current.groups {
+		days := previous.extendToGroups(group)
+		days = current.extendToGroups(days)
+		before, after := previous.sumDays(days), current.sumDays(days)
+		var allowance int64
+		for _, day := range days.listDays() {
+			allowance += voided[day]
+		}
+		for name, change := range map[string]amount{
+			"sales": after.sales.subtract(before.sales), "refunds paid": after.refundsPaid.subtract(before.refundsPaid),
+		} {
+			permanentCount, _, checksum := change.splitUnits()
+			if checksum < -allowance || name == "sales" && permanentCount < 0 {
+				requireNoError(newViolation("amount_falls_without_a_void", "the %s of days %v change by %v", name, days, change))
+			}
+		}
+		r.counters["decrease_checks"]++
+	}
+}
+
+// sumVoidedChecksums returns, by day, the checksums of the lines that a void can take out of that day.
+func (r *decreaseRunner) sumVoidedChecksums() map[int]int64 {
+	parts, sums := map[string][]*transaction{}, map[int]int64{}
+	for _, t := range r.journal {
+		parts[t.Key], parts[t.ReceiptKey] = append(parts[t.Key], t), append(parts[t.ReceiptKey], t)
+	}
+	for _, void := range r.journal {
+		if void.Type != pos.Void {
+			continue
+		}
+		for _, part := range parts[void.OriginalKey] {
+			_, _, checksum := sumLines(part.Lines...).splitUnits()
+			sums[getDay(part.Time)] += checksum
+			sums[getDay(void.Time)] += checksum // Its refund can be replaced.
+		}
+	}
+	return sums
+}
