@@ -124,8 +124,7 @@ func (p *gatewayProcess) buildHandler(node *gateway.Gateway, link *uplink.Client
 	return server.NewHandler(server.Config{
 		Gateway: node, POSToken: p.bundle.POSToken, AdminToken: p.bundle.AdminToken,
 		LocalSuffix: p.bundle.LocalSuffix, LocalTokenDirectory: p.options.dataDirectory,
-		SettlesWithoutSuffix: p.bundle.IsInOutputDirectory(),
-		Metrics:              prometheus.Gatherers{p.metrics, registry}, Reconnect: link.Reconnect,
+		Metrics: prometheus.Gatherers{p.metrics, registry}, Reconnect: link.Reconnect,
 		GetState: p.member.GetState,
 		GetSyncStatus: func() server.SyncStatus {
 			status := link.GetStatus()

@@ -213,8 +213,7 @@
 - **A gateway inside the output directory** was left open at first: the operator and the store's programs read one file there,
   and a suffix in it would be in every later copy. Its local token is now only in the data directory, as for a read-only bundle.
   The deployment guide never runs a gateway there; the demo and trials on one machine do.
-- **What remains there.** The bundle's token still forces a settle from a local address, so behind such a proxy it can release a total of under 10 shoppers.
-  Refusing that too would break every trial script that settles by HTTP, on a machine where the operator already has the root key beside the gateway.
+- **A forced settle there** took the bundle's token [until 0.6.0](settle-through-a-proxy.md).
 - **Considered.**
   - The owner of the peer's socket: a proxy can run as the gateway's user, and a local script as another.
   - A second token in the data directory, or a Unix socket. It would cover the open case too, but every local program

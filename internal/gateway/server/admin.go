@@ -33,7 +33,7 @@ func buildVersionReply(version uint64, err error) (any, error) {
 }
 
 func (s *server) postSettle(_ http.ResponseWriter, request *http.Request) (any, error) {
-	isForced := s.isLocal(request) || s.SettlesWithoutSuffix && hasLocalOrigin(request)
+	isForced := s.isLocal(request)
 	if !isForced && hasLocalOrigin(request) { // A local program would take a remote settle for a forced release.
 		return nil, refusal.New(refusal.Forbidden, "a settle from the store's machine needs the admin.token in %s; "+
 			"through a proxy, send a Forwarded header to close only the ended days", s.LocalTokenDirectory)

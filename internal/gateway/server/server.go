@@ -30,11 +30,9 @@ type Config struct {
 	POSToken, AdminToken string
 	// LocalSuffix follows AdminToken in the token of a local caller. The admin.token in LocalTokenDirectory has both.
 	LocalSuffix, LocalTokenDirectory string
-	// SettlesWithoutSuffix is set for a bundle in the output directory, whose admin.token can never have the suffix.
-	SettlesWithoutSuffix bool
-	Metrics              prometheus.Gatherer
-	GetSyncStatus        func() SyncStatus
-	GetState             func() standby.State
+	Metrics                          prometheus.Gatherer
+	GetSyncStatus                    func() SyncStatus
+	GetState                         func() standby.State
 	// Reconnect ends the sync client's backoff, so that a settle is delivered at once.
 	Reconnect func()
 }

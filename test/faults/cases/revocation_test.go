@@ -212,6 +212,8 @@ func (f *fixture) requireOperatorIsRemote(s *store) {
 	defer operator.Close()
 	_, err = operator.ListTransactions(f.ctx, []string{formatDate(0)})
 	f.requireRefusal(err, http.StatusForbidden, client.CodeForbidden)
+	_, err = operator.Settle(f.ctx)
+	f.requireRefusal(err, http.StatusForbidden, client.CodeForbidden)
 	_, err = operator.GetStatus(f.ctx)
 	f.requireNoError(err)
 }
