@@ -22,11 +22,11 @@ func (f *fixture) revokeAggregator(indexes ...int) {
 func TestPeersSendNothingToARevokedAggregator(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.startAggregators(nil)
-		time.Sleep(time.Minute)
+		time.Sleep(5 * time.Second)
 		f.revokeAggregator(1, 2)
-		time.Sleep(time.Minute)
+		time.Sleep(5 * time.Second)
 		f.requireNoError(f.nodes[1].GetUserData().Put("key", &wire.UserEntry{Value: []byte("value")}))
-		time.Sleep(time.Minute)
+		time.Sleep(5 * time.Second)
 		if f.nodes[0].GetUserData().GetEntries()["key"] != nil {
 			f.Error("the revoked aggregator has received an entry")
 		}
