@@ -89,7 +89,8 @@ func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter
 	if err == nil && route.pattern != "GET /v1/status" {
 		err = h.Tokens.CheckAvailable(c.Principal)
 	}
-	if err == nil {
+	// A sign-out needs no group, or the session would work again when its group returns.
+	if err == nil || route.pattern == "POST /v1/sign-out" && refusal.GetCode(err) == refusal.Forbidden {
 		err = route.serve(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, c)))
 	}
 	if err == nil {
