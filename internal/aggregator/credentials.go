@@ -63,16 +63,25 @@ func (n *Node) CheckCatalogComplete() error {
 	return n.active.Load().tokenRefusal
 }
 
-// ConfirmCatalog reports whether peers have recently answered under the node's catalog. If only a newer catalog
-// prevents that, it waits for it, as a query does.
+// ConfirmCatalog reports whether the catalog has every edit that was acknowledged before the call. If only a newer
+// catalog prevents that, it waits for it, as a query does.
 func (n *Node) ConfirmCatalog(ctx context.Context) bool {
-	const timeout, pollInterval = 2 * time.Second, 5 * time.Millisecond
-	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
-		n.mutex.Lock()
-		isConfirmed, expectsCatalog := n.core.IsCatalogConfirmed(), n.core.ExpectsCatalog()
-		n.mutex.Unlock()
-		if isConfirmed || !expectsCatalog || ctx.Err() != nil || time.Now().After(deadline) {
-			return isConfirmed
+	const timeout = 2 * time.Second
+	type result struct{ isConfirmed, expectsCatalog bool }
+	for deadline := time.Now().Add(timeout); ; {
+		results := make(chan result, 1)
+		n.queueUpdate(func() {
+			n.core.ConfirmCatalog(func(isConfirmed bool) { results <- result{isConfirmed, n.core.ExpectsCatalog()} })
+		})
+		select {
+		case r := <-results:
+			if r.isConfirmed || !r.expectsCatalog || time.Now().After(deadline) {
+				return r.isConfirmed
+			}
+		case <-ctx.Done():
+			return false
+		case <-n.stopped:
+			return false
 		}
 	}
 }

@@ -43,6 +43,9 @@ type gatewaySession struct {
 	heldVersion atomic.Pointer[gatewayVersion]
 	// heldZoneDigest belongs to heldVersion. The sending goroutine owns it.
 	heldZoneDigest uint64
+	// wasCatalogCurrent delivers whether that of the last hello response was, and is nil before the first. The sending
+	// goroutine owns it.
+	wasCatalogCurrent <-chan bool
 }
 
 type syncServer struct {
@@ -255,10 +258,20 @@ func (s *gatewaySession) sendRestoredState(ctx context.Context, reply *wire.Aggr
 // sendHelloResponse sends a newer catalog as a second hello response without the time, so that its encoding never
 // changes.
 func (s *gatewaySession) sendHelloResponse() error {
+	wasCurrent, err := s.confirmLastHello()
+	if err != nil {
+		return err
+	}
 	active := s.node.active.Load()
 	if err := active.checkEntry(s.store); err != nil { // A hello response without a catalog would confirm the gateway's.
 		return err
 	}
+	if !wasCurrent && s.lacksCatalog(active) {
+		if err := s.sendCatalog(active); err != nil {
+			return err
+		}
+	}
+	s.startHelloConfirmation(active)
 	helloResponse := wrapHelloResponse(&wire.HelloResponse{
 		UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.identity.ID), ProtocolVersion: wire.ProtocolVersion,
 		ReplicaIds: active.listUnsignedReplicas(s.store),

@@ -15,6 +15,17 @@ func (c *Catalog) HoldsShards(aggregatorID string) bool {
 	})
 }
 
+// ListRegisterMembers returns the aggregators that vote on the catalog. One that is no replica may not be running yet.
+func (c *Catalog) ListRegisterMembers() (ids []string) {
+	for _, aggregator := range c.Aggregators {
+		isReplica := func(shard Shard) bool { return slices.Contains(shard.Replicas, aggregator.ID) }
+		if !aggregator.Lost && slices.ContainsFunc(c.Placement.Shards, isReplica) {
+			ids = append(ids, aggregator.ID)
+		}
+	}
+	return ids
+}
+
 // IsDrained reports whether the aggregator is Leaving and holds no shard, so that the next revision removes it.
 func (c *Catalog) IsDrained(aggregatorID string) bool {
 	aggregator := c.GetAggregator(aggregatorID)

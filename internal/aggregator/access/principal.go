@@ -39,7 +39,7 @@ type Authenticator struct {
 	SignIn                     *signin.Service
 	// GetCatalog returns the same pointer until the chain revision changes.
 	GetCatalog func() *chain.Catalog
-	// ConfirmCatalog is false while the catalog may lack a revocation. It may wait for a newer one.
+	// ConfirmCatalog reports whether the catalog has every edit from before the call. It takes a round trip.
 	ConfirmCatalog func(context.Context) bool
 	// GetRevocations, if set, returns those that apply even if the catalog lacks them. It caches like GetCatalog.
 	GetRevocations func() *bundle.Revocations

@@ -81,8 +81,10 @@ func (n *Node[V]) Advance() {
 // Status describes a node's part in the register.
 type Status struct {
 	// IsReady means that the node has recovered its votes.
-	IsReady    bool
-	IsExcluded bool
+	IsReady bool
+	// IsRecovered means that the node's record is as late as any that was chosen before its start.
+	IsRecovered bool
+	IsExcluded  bool
 	// HasQuorum means that a request at this node can be expected to commit.
 	HasQuorum bool
 	// SilentIDs lists the voters that have not reported recently.
@@ -94,7 +96,7 @@ type Status struct {
 // GetStatus returns the node's Status.
 func (n *Node[V]) GetStatus() Status {
 	status := Status{
-		IsReady: n.isReady(), IsExcluded: n.isExcluded(n.ID),
+		IsReady: n.isReady(), IsRecovered: n.isRecovered, IsExcluded: n.isExcluded(n.ID),
 		HasQuorum: n.hasQuorum(n.isResponsive), ExcludedIDs: n.state.Record.Excluded,
 	}
 	for _, p := range n.peers {

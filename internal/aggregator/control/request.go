@@ -28,6 +28,8 @@ type request[V Value[V]] struct {
 	// ballot is that of the last round that started after the request.
 	ballot      Ballot
 	isCommitted bool
+	// outgoingIDs lists the members under expected.
+	outgoingIDs []string
 }
 
 func (r *request[V]) isChange() bool { return r.value.GetVersion() != r.expected }
@@ -37,7 +39,9 @@ func (r *request[V]) isChange() bool { return r.value.GetVersion() != r.expected
 // that any other value is a successor with a later Version.
 func (n *Node[V]) CompareAndSwap(expected Version, value V, done func(installedIDs []string, err error)) {
 	deadline := n.GetTime() + requestTimeout
-	n.requests = append(n.requests, &request[V]{expected: expected, value: value, done: done, deadline: deadline})
+	n.requests = append(n.requests, &request[V]{
+		expected: expected, value: value, done: done, deadline: deadline, outgoingIDs: n.value.ListMembers(),
+	})
 }
 
 func (n *Node[V]) finishRequests() { n.requests = slices.DeleteFunc(n.requests, n.finishRequest) }
@@ -52,7 +56,7 @@ func (n *Node[V]) finishRequest(r *request[V]) bool {
 	now := n.GetTime()
 	installedIDs, memberCount, isAwaited := n.listInstalled(r.value.GetVersion())
 	switch {
-	case r.isCommitted && n.isMajority(memberCount):
+	case r.isCommitted && n.isMajority(memberCount) && n.hasOutgoingMajority(r, installedIDs):
 		r.deadline = min(r.deadline, now+installTimeout)
 		_, needsExclusion := n.planExclusion()
 		if (isAwaited || r.isChange() && needsExclusion) && now < r.deadline {
@@ -69,6 +73,15 @@ func (n *Node[V]) finishRequest(r *request[V]) bool {
 		return false
 	}
 	return true
+}
+
+// hasOutgoingMajority reports whether a majority of the members before r has installed it. Otherwise half of them could
+// confirm the previous value to each other. One that has been removed gets no later value, and does not count.
+func (n *Node[V]) hasOutgoingMajority(r *request[V], installedIDs []string) bool {
+	lackingIDs := slices.DeleteFunc(slices.Clone(r.outgoingIDs), func(id string) bool {
+		return slices.Contains(installedIDs, id) || !slices.Contains(n.value.ListNodes(), id)
+	})
+	return 2*len(lackingIDs) < len(r.outgoingIDs)
 }
 
 // listInstalled returns the nodes that have version or a later one, how many of them are members, and whether a

@@ -42,15 +42,10 @@ func newValue(snapshot *signed.Snapshot, catalog *chain.Catalog, identity []byte
 	if snapshot != nil {
 		v.version.HeaderRevision = snapshot.Head().Revision
 	}
-	// A node that holds no shard may not be running yet, so it is no member.
+	v.memberIDs = catalog.ListRegisterMembers()
 	for _, aggregator := range catalog.Aggregators {
-		if aggregator.Lost {
-			continue
-		}
-		v.nodeIDs = append(v.nodeIDs, aggregator.ID)
-		isReplica := func(shard chain.Shard) bool { return slices.Contains(shard.Replicas, aggregator.ID) }
-		if slices.ContainsFunc(catalog.Placement.Shards, isReplica) {
-			v.memberIDs = append(v.memberIDs, aggregator.ID)
+		if !aggregator.Lost {
+			v.nodeIDs = append(v.nodeIDs, aggregator.ID)
 		}
 	}
 	return v

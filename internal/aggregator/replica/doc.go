@@ -49,6 +49,7 @@
 //	W1 to W3   commit.go, push.go   what is announced, visible and acked
 //	B1         barrier.go           a read misses no earlier answer
 //	B2         peer.go              a read misses no catalog that a quorum has installed
+//	B3, R6     confirmation.go      a confirmed catalog has every acknowledged edit
 //	C1, C2     claim.go             an epoch has one writer, which continues from every ack
 //	R1         peer.go              no report from before a peer's restart counts after it
 //	R2         recovery.go          a ready replica has forgotten no vote

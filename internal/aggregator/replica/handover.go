@@ -77,14 +77,14 @@ func (n *Node) setFormerShards(kept []formerShard, dropped []chain.ShardCode) {
 	n.sequence++
 	n.formerShards, n.formerSequence = kept, n.sequence
 	for _, p := range n.peers {
-		p.isSuccessor = slices.ContainsFunc(kept, func(former formerShard) bool { return n.isMember(p, former.code) })
+		p.isSuccessor = slices.ContainsFunc(kept, func(former formerShard) bool { return n.isShardMember(p, former.code) })
 	}
 	if len(dropped) > 0 {
 		n.Disk.DropShards(dropped, n.catalogDigest)
 	}
 }
 
-func (n *Node) isMember(p *peer, code chain.ShardCode) bool {
+func (n *Node) isShardMember(p *peer, code chain.ShardCode) bool {
 	placed := n.catalog.Placement.Shards[code]
 	return slices.Contains(placed.Replicas, p.id) || slices.Contains(placed.Next, p.id)
 }
@@ -94,7 +94,7 @@ func (n *Node) addHandover(p *peer, status *wire.Status) {
 	if n.formerSequence > status.FromSequence && (p.isSuccessor || status.FromSequence > 0) {
 		status.FormerStores = &wire.FormerStores{}
 		for _, former := range n.formerShards {
-			if n.isMember(p, former.code) {
+			if n.isShardMember(p, former.code) {
 				status.FormerStores.Entries = append(status.FormerStores.Entries, former.entries...)
 			}
 		}

@@ -32,7 +32,8 @@ func (n *Node) VisitPeers(visit func(PeerHealth) (isInUse bool)) {
 // needsHeartbeats includes every peer that seems unhealthy, so that its return is noticed at once.
 func (p *peer) needsHeartbeats(now time.Duration) bool {
 	isHandingOver := p.isSuccessor || len(p.uncopiedCounts) > 0
-	return p.sharesShard || isHandingOver || now < p.watchedUntil || p.isSlow ||
+	isUnrecovered := p.isMember && p.recoveredProbeID < p.repliedProbeID
+	return p.sharesShard || isHandingOver || isUnrecovered || now < p.watchedUntil || p.isSlow ||
 		p.probes.GetPendingCount() > 0 || now >= p.responsiveUntil
 }
 

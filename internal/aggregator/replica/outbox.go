@@ -127,7 +127,7 @@ func (n *Node) sendStatus(p *peer, status *wire.Status) {
 		status.State = n.buildReportedState()
 	}
 	n.addHandover(p, status)
-	status.ToSequence = n.sequence
+	status.ToSequence, status.IsCatalogUnrecovered = n.sequence, !n.isCatalogRecovered()
 	status.DelayMs, status.IsSlow = uint32(n.detector.GetDelay()/time.Millisecond)+1, n.IsSlow()
 	p.sentSequence, p.isSubscribed = n.sequence, p.sharesShard
 	n.sendToPeer(p, wire.PriorityLive, &wire.PeerMessage{

@@ -55,17 +55,5 @@ func (n *Node) lacksCatalogOfQuorum() bool {
 	return n.isOutdated() && slices.ContainsFunc(n.heldShards, func(sh *shard) bool { return !n.hasReadyQuorum(sh) })
 }
 
-// IsCatalogConfirmed reports whether a quorum of some shard has answered under this node's catalog, or the one before
-// it, within exclusionTimeout. For a node without shards, any peer will do. Otherwise the catalog may lack revocations.
-func (n *Node) IsCatalogConfirmed() bool {
-	isRecent := func(p *peer) bool { return p.hasEverReplied && n.GetTime() < p.repliedAt+exclusionTimeout }
-	if len(n.heldShards) == 0 {
-		return slices.ContainsFunc(n.peers, isRecent)
-	}
-	return slices.ContainsFunc(n.heldShards, func(sh *shard) bool {
-		return n.canRecover(sh) && sh.selectSelfAndPeers(isRecent).HasMajorityOf(sh.Current)
-	})
-}
-
 // ExpectsCatalog reports whether a peer has shown a newer catalog, which it is about to send.
 func (n *Node) ExpectsCatalog() bool { return n.isOutdated() }

@@ -44,6 +44,7 @@ type peer struct {
 	outbox
 	stall
 	peerHandover
+	peerConfirmation
 }
 
 // hasReplied reports whether the report is at least as new as the peer's receipt of the probe probeID or a later one.
@@ -131,6 +132,7 @@ func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 func (n *Node) discardReport(p *peer) {
 	n.setReportPresence(p, false)
 	p.sequence, p.minProbeID, p.state, p.copiedShards = 0, n.nextProbeID, nil, nil
+	n.recoveryProbeID = n.nextProbeID
 	for _, sh := range n.heldShards {
 		m := sh.getMember(p)
 		if m == nil {
@@ -167,6 +169,9 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 	// This follows the test for a lost status: a barrier may count a reply only if the report has everything before it.
 	if isReply {
 		p.repliedProbeID = max(p.repliedProbeID, status.ProbeId)
+		if !status.IsCatalogUnrecovered {
+			p.recoveredProbeID = max(p.recoveredProbeID, status.ProbeId)
+		}
 		p.repliedAt, p.hasEverReplied = n.GetTime(), true
 		p.responsiveUntil = p.repliedAt + responseTimeout
 		sentAt, isKnown := p.probes.RecordReply(status.ProbeId, p.repliedAt)

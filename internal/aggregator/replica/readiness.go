@@ -15,10 +15,19 @@ type readinessCheck struct {
 	done       func(isConfirmed bool)
 }
 
-// ConfirmReadiness calls done with whether, in each shard that the node serves, a quorum has reported since the
-// call and counts on the node. Another replica may be stopped only then. Unlike a barrier, it waits for no write.
+// ConfirmReadiness calls done with whether the catalog is confirmed and, in each shard that the node serves, a quorum
+// has reported since the call and counts on the node. Another replica may be stopped only then. Unlike a barrier, it
+// waits for no write.
 func (n *Node) ConfirmReadiness(done func(isConfirmed bool)) {
-	n.readinessChecks = append(n.readinessChecks, readinessCheck{n.GetTime(), n.nextProbeID, done})
+	pendingCount, areConfirmed := 2, true
+	countResult := func(isConfirmed bool) {
+		pendingCount, areConfirmed = pendingCount-1, areConfirmed && isConfirmed
+		if pendingCount == 0 {
+			done(areConfirmed && n.IsServing())
+		}
+	}
+	n.ConfirmCatalog(countResult)
+	n.readinessChecks = append(n.readinessChecks, readinessCheck{n.GetTime(), n.nextProbeID, countResult})
 }
 
 func (n *Node) advanceReadinessChecks() {
@@ -29,7 +38,7 @@ func (n *Node) advanceReadinessChecks() {
 		if index >= 0 && age < barrierTimeout && (age < noQuorumTimeout || n.hasReadyQuorum(n.heldShards[index])) {
 			return false
 		}
-		check.done(index < 0 && n.IsServing())
+		check.done(index < 0)
 		return true
 	})
 }

@@ -39,6 +39,10 @@ type caller struct {
 	*access.Principal
 	token  string
 	record audit.Record
+	// confirmation delivers the result of a Tokens.ConfirmCatalog that runs beside the request's query, or is nil.
+	confirmation <-chan bool
+	// isUnconfirmed means that the confirmation has failed.
+	isUnconfirmed bool
 }
 
 type callerKey struct{}
@@ -69,6 +73,10 @@ func (h *handler) authorizeRequests(route route) httpapi.HandlerFunc {
 
 func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter, request *http.Request) error {
 	err := h.authenticateCaller(request.Context(), c)
+	if c.Principal == nil && c.token != "" && refusal.GetCode(err) == refusal.Unauthorized { // The token may be new.
+		h.startConfirmation(request.Context(), c)
+		err = h.awaitConfirmation(request.Context(), c)
+	}
 	if c.Principal == nil {
 		return err
 	}
@@ -84,7 +92,11 @@ func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter
 		err = checkPermission(c.Principal, route)
 	}
 	if err == nil && needsConfirmedCatalog(c.Principal, route) {
-		err = h.confirmCaller(request.Context(), c, route)
+		h.startConfirmation(request.Context(), c)
+		if !isQueryRoute(route) {
+			err = h.awaitConfirmation(request.Context(), c)
+			err = cmp.Or(err, checkPermission(c.Principal, route))
+		}
 	}
 	if err == nil && route.pattern != "GET /v1/status" {
 		err = h.Tokens.CheckAvailable(c.Principal)
@@ -92,6 +104,9 @@ func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter
 	// A sign-out needs no group, or the session would work again when its group returns.
 	if err == nil || route.pattern == "POST /v1/sign-out" && refusal.GetCode(err) == refusal.Forbidden {
 		err = route.serve(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, c)))
+	}
+	if err != nil { // A refusal depends on the catalog too.
+		err = cmp.Or(h.awaitConfirmation(request.Context(), c), err)
 	}
 	if err == nil {
 		c.record.Outcome = "ok"
@@ -101,17 +116,23 @@ func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter
 	return err
 }
 
-// confirmCaller checks the token again, under a catalog that a majority has confirmed.
-func (h *handler) confirmCaller(ctx context.Context, c *caller, route route) error {
-	if !h.Tokens.ConfirmCatalog(ctx) {
-		return refusal.New(refusal.Unavailable,
-			"aggregator %s reaches no majority, so it may lack a revocation of the token; ask another one%s",
-			h.Node.GetID(), h.describeSilentPeers())
+func (h *handler) startConfirmation(ctx context.Context, c *caller) {
+	confirmation := make(chan bool, 1)
+	c.confirmation = confirmation
+	go func() { confirmation <- h.Tokens.ConfirmCatalog(ctx) }()
+}
+
+// awaitConfirmation checks the token again once the catalog is confirmed. It returns nil if none was started.
+func (h *handler) awaitConfirmation(ctx context.Context, c *caller) (err error) {
+	if c.confirmation != nil {
+		c.isUnconfirmed, c.confirmation = !<-c.confirmation, nil
+		err = h.authenticateCaller(ctx, c)
 	}
-	if err := h.authenticateCaller(ctx, c); err != nil {
-		return err
+	if c.isUnconfirmed {
+		return refusal.New(refusal.Unavailable, "aggregator %s reaches no majority, so its catalog may lack a store, "+
+			"the token or its revocation; ask another one%s", h.Node.GetID(), h.describeSilentPeers())
 	}
-	return checkPermission(c.Principal, route)
+	return err
 }
 
 // describeSilentPeers returns a sentence to append to a message, or "" if every other aggregator responds.
@@ -145,19 +166,39 @@ func checkPermission(principal *access.Principal, route route) error {
 	return nil
 }
 
-// needsConfirmedCatalog reports whether the node may answer without a read barrier, which would tell it of the token's
-// revocation. The output directory's token is exempt wherever the node then shows only its own status, or the store ids
-// of a catalog that the token could read: that is how an operator finds what it lacks.
+// isQueryRoute reports whether route answers only through executeInScope, which awaits the confirmation. Its round trip
+// then overlaps that of the read barrier.
+func isQueryRoute(route route) bool {
+	patterns := []string{"POST /v1/query", "POST /v1/batch", "POST /v1/export", basicAuthPattern}
+	return slices.Contains(patterns, route.pattern)
+}
+
+// needsConfirmedCatalog is false for the routes through which an operator finds and repairs what a node lacks. No
+// catalog revokes the operator token. The output directory's analyst token gets the node's own status.
 func needsConfirmedCatalog(principal *access.Principal, route route) bool {
-	isDirectoryToken := principal.Name == chain.SharedTokenName || principal.Name == chain.DirectoryTokenName
-	readsOwnCopy := slices.Contains([]string{"GET /v1/catalog", "GET /v1/replica/totals", "GET /v1/stores"}, route.pattern)
-	return !principal.IsOperator() && (readsOwnCopy || !isDirectoryToken)
+	if principal.IsOperator() {
+		return route.permission == permitAnalyst && route.pattern != "GET /v1/stores"
+	}
+	return !isDirectoryToken(principal) || route.pattern != "GET /v1/status"
+}
+
+func isDirectoryToken(principal *access.Principal) bool {
+	return principal.Name == chain.SharedTokenName || principal.Name == chain.DirectoryTokenName
+}
+
+func hasVersions(result *model.Result) bool {
+	for range result.IterateVersions() {
+		return true
+	}
+	return false
 }
 
 // executeInScope restricts queries to the caller's stores and calls execute. It returns the scope under the revision
-// in force afterwards: a node with an old catalog learns of a revocation no later than in its read barrier.
+// in force afterwards. That is confirmed, unless the caller has the output directory's token, and the answer is an
+// outage report: it only lists stores as unavailable. A catalog that lacks the token's revocation has no store id that
+// the token could not read.
 func (h *handler) executeInScope(
-	e *exchange, queries []model.Query, execute func(context.Context) error,
+	e *exchange, queries []model.Query, execute func(context.Context) (isOutageReport bool, err error),
 ) (*access.Scope, error) {
 	c := e.getCaller()
 	if len(queries) <= query.MaxBatchSize {
@@ -176,7 +217,18 @@ func (h *handler) executeInScope(
 			return nil, err
 		}
 	}
-	if err := execute(query.WithRefusals(scope.RestrictContext(e.request.Context()), queryErrors)); err != nil {
+	catalog, isPending := h.Tokens.GetCatalog(), c.confirmation != nil
+	ctx := query.WithRefusals(scope.RestrictContext(e.request.Context()), queryErrors)
+	isOutageReport, err := execute(ctx)
+	confirmationErr := h.awaitConfirmation(e.request.Context(), c)
+	switch {
+	case c.isUnconfirmed && isDirectoryToken(c.Principal) && isOutageReport:
+	case confirmationErr != nil:
+		return nil, confirmationErr
+	case isPending && h.Tokens.GetCatalog() != catalog: // The result may predate the catalog that was confirmed.
+		_, err = execute(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := h.authenticateCaller(e.request.Context(), c); err != nil {
@@ -191,9 +243,9 @@ func (h *handler) executeInScope(
 // executeQuery returns the result that the caller may see, and sets request to the query that it answers.
 func (h *handler) executeQuery(e *exchange, request *model.Query) (result *model.Result, err error) {
 	queries := []model.Query{*request}
-	scope, err := h.executeInScope(e, queries, func(ctx context.Context) (err error) {
+	scope, err := h.executeInScope(e, queries, func(ctx context.Context) (_ bool, err error) {
 		result, err = h.Executor.Execute(ctx, e.reservation, &queries[0])
-		return err
+		return err == nil && result.Status == model.StatusPartial && !hasVersions(result), err
 	})
 	if err != nil {
 		return nil, err
@@ -213,9 +265,9 @@ func (h *handler) executeBatch(e *exchange, queries []model.Query) (batch *query
 	if knownTag != 0 {
 		knownTag ^= e.getCaller().GetScope().TagMask
 	}
-	scope, err := h.executeInScope(e, queries, func(ctx context.Context) (err error) {
+	scope, err := h.executeInScope(e, queries, func(ctx context.Context) (_ bool, err error) {
 		batch, err = h.Executor.ExecuteBatch(ctx, e.reservation, queries, knownTag)
-		return err
+		return err == nil && len(batch.Versions) == 0 && batch.Unavailable.Count() > 0, err
 	})
 	if err != nil {
 		return nil, err

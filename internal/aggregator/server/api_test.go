@@ -41,7 +41,7 @@ func newTestHandler(result *model.Result) http.Handler {
 	getCatalog := sync.OnceValue(func() *chain.Catalog { return &chain.Catalog{} })
 	return NewHandler(Config{
 		Executor: fixedExecutor{result: result}, Budget: budget.New(1, nil), Clock: &Clock{},
-		Tokens: &access.Authenticator{SharedToken: "token", GetCatalog: getCatalog},
+		Tokens: &access.Authenticator{SharedToken: "token", GetCatalog: getCatalog, ConfirmCatalog: confirmAlways},
 		Audit:  audit.NewLog("", nil), Registry: prometheus.NewRegistry(), // The log writes nothing without Run.
 	})
 }
@@ -164,3 +164,5 @@ func TestOversizedBatchIsRefusedWithoutDecodingIt(t *testing.T) {
 		}
 	}
 }
+
+func confirmAlways(context.Context) bool { return true }

@@ -45,8 +45,10 @@ func TestStreamedReplyIsLoggedBeforeItsFirstByte(t *testing.T) {
 	getCatalog := sync.OnceValue(func() *chain.Catalog { return &chain.Catalog{} })
 	handler := NewHandler(Config{
 		Executor: fixedExecutor{result: resulttest.BuildLarge(100, 20_000)}, Budget: budget.New(1, nil), Clock: &Clock{},
-		Tokens: &access.Authenticator{SharedToken: "token", GetCatalog: getCatalog},
-		Audit:  log, Registry: prometheus.NewRegistry(),
+		Tokens: &access.Authenticator{
+			SharedToken: "token", GetCatalog: getCatalog, ConfirmCatalog: confirmAlways,
+		},
+		Audit: log, Registry: prometheus.NewRegistry(),
 	})
 	getFirstLines := sync.OnceValue(flushLog)
 	postQuery(handler, callbackWriter{httptest.NewRecorder(), func() { getFirstLines() }}, "csv", strings.NewReader("{}"))

@@ -24,10 +24,6 @@ func (h *handler) serveChanges(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	// A node that is cut off would report every store as unavailable, where another one can answer.
-	if !h.Tokens.ConfirmCatalog(e.request.Context()) {
-		return refusal.New(refusal.Unavailable, "aggregator %s has no quorum; retry on another one", h.Node.GetID())
-	}
 	c := e.getCaller()
 	page, err := h.Changes.ReadPage(e.request.Context(), e.reservation, c.GetScope(), cursor, pageBytes)
 	if err != nil {

@@ -20,7 +20,7 @@ func TestEachBodyIsReadAtItsLimitAndRefusedPastIt(t *testing.T) {
 	getCatalog := sync.OnceValue(func() *chain.Catalog { return &chain.Catalog{} })
 	api := NewHandler(Config{
 		Budget: budget.New(1, nil), Clock: &Clock{}, Audit: audit.NewLog("", nil), Registry: prometheus.NewRegistry(),
-		Tokens: &access.Authenticator{OperatorToken: "token", GetCatalog: getCatalog},
+		Tokens: &access.Authenticator{OperatorToken: "token", GetCatalog: getCatalog, ConfirmCatalog: confirmAlways},
 	})
 	limits := map[string]int{
 		"POST /v1/query": maxQueryBytes, "POST /v1/batch": maxQueryBytes, "POST /v1/export": maxQueryBytes,

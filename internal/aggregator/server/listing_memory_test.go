@@ -33,7 +33,9 @@ func TestListingsAreRefusedBeforeTheyAreBuilt(t *testing.T) {
 	other.AddBytes(budget.MaxBytes - 4<<20)
 	api := NewHandler(Config{
 		Node: node, Budget: nodeBudget, Clock: &Clock{}, Audit: audit.NewLog("", nil), Registry: prometheus.NewRegistry(),
-		Tokens: &access.Authenticator{OperatorToken: "token", GetCatalog: node.GetCatalog},
+		Tokens: &access.Authenticator{
+			OperatorToken: "token", GetCatalog: node.GetCatalog, ConfirmCatalog: confirmAlways,
+		},
 	})
 	for _, path := range []string{"/v1/replica/totals", "/v1/stores", "/v1/catalog"} {
 		request, recorder := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()

@@ -45,7 +45,9 @@ func TestUserWithoutAGroupCanSignOut(t *testing.T) {
 	}
 	handler := NewHandler(Config{
 		Budget: budget.New(1, nil), Clock: &Clock{}, Audit: audit.NewLog("", nil), Registry: prometheus.NewRegistry(),
-		Tokens: &access.Authenticator{OperatorToken: "operator", SignIn: service, GetCatalog: node.GetCatalog},
+		Tokens: &access.Authenticator{
+			OperatorToken: "operator", SignIn: service, GetCatalog: node.GetCatalog, ConfirmCatalog: confirmAlways,
+		},
 	})
 	for path, expected := range map[string]int{"/v1/query": http.StatusForbidden, "/v1/sign-out": http.StatusNoContent} {
 		request, recorder := httptest.NewRequest(http.MethodPost, path, strings.NewReader("{}")), httptest.NewRecorder()

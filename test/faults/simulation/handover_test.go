@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // buildTwoGroupCatalog places each shard on three of six aggregators.
@@ -33,6 +34,13 @@ func (w *world) skipMove(code int) {
 	w.setShard(code, target)
 	catalog, p := w.catalog, w.drawAggregator().process
 	p.runStep(func() { p.installCatalog(catalog) })
+	// New replicas that recovered too early would answer wrongly only until their first fetch.
+	endTime := w.now + 1500*time.Millisecond
+	w.scheduleRepeatedly(8*time.Millisecond, func() bool {
+		id := target.GetFinalReplicas()[w.random.IntN(3)]
+		w.startQuery(w.getAggregator(id).process, chain.StoreCode(code), func(*wire.Summary, error) {})
+		return w.now < endTime
+	})
 }
 
 // injectOutage loses no disk: after a skipped move, every new replica already counts as one that has lost data.

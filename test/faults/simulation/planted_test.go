@@ -49,6 +49,11 @@ var plantedHandoverBugs = []plantedBug{
 	{"a recovery ignores former replicas", "recovery.go", "n.awaitsFormerReplica(s) || ", ""},
 }
 
+var plantedConfirmationBugs = []plantedBug{
+	{"any peer confirms the catalog", "confirmation.go", "2*count >= n.memberCount", "count >= 2"},
+	{"an old disk confirms the catalog", "confirmation.go", "return n.hasMergedCatalog && ", "return "},
+}
+
 var plantedRegisterBugs = []plantedBug{
 	{"a restarted node votes at once", "../control/vote.go", "!p.isMerged && n.isVoter(p.id)", "p == nil"},
 	{"recovery counts a delayed report", "../control/vote.go", " && p.isConfirmed()", ""},
@@ -75,6 +80,10 @@ func TestPlantedQuorumBugsAreCaught(t *testing.T) {
 
 func TestPlantedHandoverBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestPromisesHoldWhenPlacementsSkipMoves", plantedHandoverBugs)
+}
+
+func TestPlantedConfirmationBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestNoConfirmedCatalogPredatesAnAcknowledgedEdit", plantedConfirmationBugs)
 }
 
 func TestPlantedRegisterBugsAreCaught(t *testing.T) {
