@@ -97,6 +97,7 @@ export async function sendRequest(options, signal = new AbortController().signal
 /** @param {string} message The server's text, which quotes an unknown id first. */
 export function explainInvalidQuery(message) {
   const [id] = message.match(/"[^"]*"/) ?? [];
+  if (id?.startsWith('"list:')) return 'The chosen store list has been deleted, or your token does not cover it.';
   return `The page cannot show ${id ? `the choice ${id}` : 'this choice of dates and filters'}.`;
 }
 

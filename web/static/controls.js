@@ -73,7 +73,8 @@ export function Menu({ name, text, label, renderContent }) {
     addEventListener('keydown', (event) => event.key === 'Escape' && closeMenu(), controller);
     return () => controller.abort();
   }, [isOpen]);
-  return html`<div class=${`menu ${name}-menu`} ref=${menu}>
+  // Without the tabindex, a click on text would move the focus to an ancestor, which is outside.
+  return html`<div class=${`menu ${name}-menu`} tabindex="-1" ref=${menu}>
     <button aria-label=${label} aria-expanded=${isOpen} onClick=${() => setIsOpen(!isOpen)}>${text}</button>
     ${isOpen && html`<div class="card">${renderContent(closeMenu)}</div>`}
   </div>`;
@@ -84,15 +85,15 @@ export const Alert = ({ children }) => html`<div class="alert" role="alert">${ch
 
 /**
  * The reason why a resource is not current, with the time of what is still shown.
- * @param {{ resource: ReturnType<typeof import('./api.js').useResource> }} props
+ * @param {{ resource: ReturnType<typeof import('./api.js').useResource>, showsDetail?: boolean }} props
  */
-export function ResourceAlert({ resource: { error, detail, isRefused, loadedAt, reload } }) {
+export function ResourceAlert({ resource: { error, detail, isRefused, loadedAt, reload }, showsDetail }) {
   if (!error) return null;
   const time = loadedAt?.toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'medium' });
   const retryButton = html`<button onClick=${reload}>Retry</button>`;
   return html`<div id="connection" class="alert" role="alert">
     <span>${time && html`<strong>Not updated since ${time}. </strong>`}${error}</span>
-    ${detail && html`<${ServerText}>${detail}<//>`}
+    ${detail && (showsDetail ? html`<span>${detail}</span>` : html`<${ServerText}>${detail}<//>`)}
     ${isRefused && location.search ? html`<${ResetLink} />` : retryButton}
   </div>`;
 }

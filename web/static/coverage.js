@@ -1,6 +1,6 @@
 // What each store's coverage means for the figures.
 
-import { existsDuring, isTradingDuring } from './catalog.js';
+import { existsDuring, getHierarchy, isTradingDuring, PRODUCTS } from './catalog.js';
 import { formatHour, formatRange, getFirstHour, overlapsRange } from './dates.js';
 import { formatInteger } from './measures.js';
 
@@ -60,6 +60,8 @@ export const ABSENCES = {
   closed: 'Closed',
 };
 
+const UNREPORTED_REASONS = ['unavailable', 'missing', 'unrecorded'];
+
 /**
  * Returns the reason why a store may lack sales in range from firstHour on, or "zero" if it lacks none.
  * @type {(entry: StoreCoverage, range: DayRange, firstHour?: string) => string}
@@ -78,12 +80,24 @@ export function classifyStore(entry, range, firstHour = getFirstHour(range.from,
   return (isUnverified ?? entry.states.includes('unverified')) ? 'unverified' : 'zero';
 }
 
+/** @param {Query} query */
+const selectsProducts = ({ filter, group_by }) =>
+  [...Object.keys(filter), ...(group_by ?? [])].some((dimension) => getHierarchy(dimension) === PRODUCTS);
+
 /**
  * Returns the key of ABSENCES that explains why stores have no value in the range of result.
  * @type {(stores: StoreCoverage[], result: Result) => string}
  */
 export function classifyAbsence(stores, { query, status, is_exact, has_unbounded_rows }) {
   const reasons = new Set(stores.map((entry) => classifyStore(entry, query)));
+  // A product that the reporting stores lack is not explained by the others, unless those are the majority.
+  if (selectsProducts(query)) {
+    const lacking = stores.filter(
+      (entry) => entry.states.includes('behind') || UNREPORTED_REASONS.includes(classifyStore(entry, query)),
+    );
+    const tradingCount = stores.filter(({ store }) => isTradingDuring(store, query)).length;
+    if (lacking.length > 0 && lacking.length < tradingCount / 2) return 'folded';
+  }
   if (status === 'partial' && stores.some(({ states }) => states.includes('behind'))) reasons.add('missing');
   if (status === 'partial' && stores.some(({ states }) => states.includes('withholding'))) reasons.add('folded');
   if (has_unbounded_rows && (reasons.has('zero') || reasons.has('cleared'))) reasons.add('folded');
@@ -105,13 +119,17 @@ export const selectStores = (stores, state) => stores.filter(({ states }) => sta
 export const selectLeftOutStores = (stores, { suffix }, setName = 'uncompared') =>
   stores.filter(({ leftOutSets }) => leftOutSets?.includes(setName + suffix));
 
-/** @type {(stores: StoreCoverage[], scope: Scope) => Comparison[]} Returns those that leave out a day of a store. */
-export const listPartialComparisons = (stores, { comparisons }) =>
-  comparisons.filter((comparison) => selectLeftOutStores(stores, comparison).length > 0);
+/**
+ * Returns the comparisons whose earlier total may be only a part: all if isUnfinished, since they then leave out the
+ * hours that a store has not released, and otherwise those that leave out a day of a store.
+ * @type {(stores: StoreCoverage[], scope: Scope, isUnfinished: boolean) => Comparison[]}
+ */
+export const listPartialComparisons = (stores, { comparisons }, isUnfinished) =>
+  comparisons.filter((comparison) => isUnfinished || selectLeftOutStores(stores, comparison).length > 0);
 
 const MAX_NAMED_STORES = 3;
 
-/** @param {StoreCoverage[]} stores */
+/** @param {{ store: Member }[]} stores */
 export function formatStoreNames(stores) {
   const names = stores.slice(0, MAX_NAMED_STORES).map(({ store }) => store.name || store.id);
   const others = stores.length > names.length ? ` and ${formatInteger(stores.length - names.length)} more` : '';

@@ -245,7 +245,7 @@ export function Dashboard() {
     return html`<header class="toolbar">
         <${Brand} /><div class="toolbar-end"><button class="plain" onClick=${signOut}>Sign out</button></div>
       </header>
-      <${ResourceAlert} resource=${catalog ? listState : resource} />`;
+      <${ResourceAlert} resource=${catalog ? listState : resource} showsDetail=${view.options.page === 'stores'} />`;
   }
   if (view.options.page === 'stores') return html`<${StoresPage} ...${{ catalog, view, updateView }} />`;
   return html`<${Report} ...${{ view, updateView, catalog, listState }} reloadCatalog=${resource.reload} />`;

@@ -168,7 +168,9 @@ export function FigureTable({ scope, label, columns, items, footerItems, order, 
     const reason = hasAmount(row, measure) ? '' : checkZero(getAbsence(), row, measure);
     // A store that was shut, or sold nothing, still has a true change.
     const hasFigures = row && ['', 'zero', 'moved', 'unverified', 'closed'].includes(reason);
-    const cells = columns.map((field) => hasFigures && html`<${FieldText} ...${{ row, field, showsBounds }} />`);
+    /** @param {TableColumn} field The change of a folded row can have bounds, although its value has none. */
+    const isShown = (field) => hasFigures || (row && reason === 'folded' && field.comparison);
+    const cells = columns.map((field) => isShown(field) && html`<${FieldText} ...${{ row, field, showsBounds }} />`);
     if (reason && (reason !== 'zero' || !row)) cells[0] = html`<${Absence} reason=${reason} measure=${measure} />`;
     const style = { '--share': Math.max(row?.[measure.column] ?? 0, 0) / maxValue };
     return html`<tr key=${id} class=${isSelected ? 'selected' : ''}>

@@ -22,6 +22,7 @@ import {
   formatExact,
   formatInteger,
   formatShare,
+  getColumnName,
   getRankedSign,
   isBounded,
   lacksBounds,
@@ -111,6 +112,27 @@ export function sortAsShown({ rows }, { rank, sortColumn, isAscending }) {
   return rows.toSorted((a, b) => getKey(a) - getKey(b));
 }
 
+/**
+ * Gives each row whose stores all opened after an earlier period its compared value as the amount of its change, as the
+ * total has it. While a day is open, the aggregator leaves a side without cells unknown.
+ * @type {(result: Result, storesByMember: ReturnType<typeof groupStores>, scope: Scope) => Result}
+ */
+function addNewStoreChanges(result, storesByMember, { measure, comparisons }) {
+  const rows = result.rows.map(({ labels, row }) => {
+    const changes = comparisons.flatMap((comparison) => {
+      const [amount, current] = ['_total_change', '_current_total'].map((statistic) =>
+        getColumnName({ measure, statistic, comparison }),
+      );
+      const isNew = storesByMember
+        .get(labels[0] ?? undefined)
+        ?.every(({ store }) => (store.opened ?? '') > comparison.to);
+      return isNew && row[amount] === null && result.total[amount] !== null ? [[amount, row[current] ?? null]] : [];
+    });
+    return { labels, row: changes.length > 0 ? { ...row, ...Object.fromEntries(changes) } : row };
+  });
+  return { ...result, rows };
+}
+
 /** @param {BoardProps} props */
 function BoardTable(props) {
   const { hierarchy, board, scope, catalog, stores, updateView } = props;
@@ -123,8 +145,9 @@ function BoardTable(props) {
   if (!result) return html`<${EmptyState}>${noMatchText}<//>`;
 
   const storesByMember = groupStores(props);
+  const shownResult = isLocation ? addNewStoreChanges(result, storesByMember, scope) : result;
   /** @type {Map<string | null | undefined, Row | undefined>} */
-  const rows = new Map(sortAsShown(result, board).map(({ labels, row }) => [labels[0], row]));
+  const rows = new Map(sortAsShown(shownResult, board).map(({ labels, row }) => [labels[0], row]));
   const isTruncated = result.rows.length === result.query.limit;
   for (const id of isTruncated ? [] : storesByMember.keys()) rows.set(id, rows.get(id));
   const sharedAbsence = classifyAbsence(stores, result);
@@ -282,7 +305,7 @@ export function Leaderboard(props) {
   // The panel keeps its controls, since another level may have the measure.
   const notice = explainUndefinedBoard(scope, hierarchy, board.level);
   return html`<${Panel} id=${name} title=${`${scope.measure.label} by ${formatDimension(board.level)}`}
-    filter=${pickDimensions(board.filter, (dimension) => dimension !== child)} catalog=${catalog}
+    filter=${pickDimensions(board.filter, (dimension) => dimension !== board.level)} catalog=${catalog}
     result=${results[name]} exportQuery=${notice ? null : undefined}>
     <div class="board-controls">
       <${Segments} label="Level" options=${Object.fromEntries(levels)} value=${board.level} onChange=${selectLevel} />

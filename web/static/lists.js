@@ -80,6 +80,7 @@ export function LostListsAlert({ listState: { lostLists, discardLostLists, reloa
 /** @param {ControlProps & { listState: ListState }} props */
 function ListEditor({ scope, catalog, listState: { lists, error, reload } }) {
   const [message, setMessage] = useState('');
+  const isSaving = useRef(false);
   const selectedIDs = catalog.stores.filter(compileFilter(scope.filter, LOCATIONS)).map(({ id }) => id);
 
   /** @type {(request: Promise<unknown>, successText: string) => Promise<void>} */
@@ -100,12 +101,21 @@ function ListEditor({ scope, catalog, listState: { lists, error, reload } }) {
       .map((field) => field.trim());
     // An id can contain a space, so spaces separate only where the whole field is no id.
     const pastedIDs = fields.flatMap((id) => (catalog.members.store.has(id) ? id : id.split(' '))).filter(Boolean);
-    const [name, stores] = [form.list_name.value, pastedIDs.length > 0 ? pastedIDs : selectedIDs];
+    const [name, stores] = [form.list_name.value.trim(), pastedIDs.length > 0 ? pastedIDs : selectedIDs];
+    if (isSaving.current) return;
+    const groups = [...catalog.members.store_group.values()];
+    if (groups.some((group) => (group.name || group.id).toLowerCase() === name.toLowerCase())) {
+      setMessage(`Not saved: a list or a store group is already named ${name}.`);
+      return;
+    }
+    isSaving.current = true;
     const request = saveList({ id: `list:${crypto.randomUUID()}`, name, stores, is_shared: form.is_shared.checked });
     reportOutcome(
       request.then(() => form.reset()),
       `Saved ${name}. Choose it as a store group or as the control.`,
-    );
+    ).then(() => {
+      isSaving.current = false;
+    });
   }
 
   /** @param {VisibleList} list */

@@ -41,10 +41,26 @@ export const getColumnName = ({ measure, statistic = '', comparison }, bound = '
   measure.column + statistic + bound + (comparison?.suffix ?? '');
 
 /**
+ * Reports whether field compares returns that are on neither side, while the current one may still get some. The
+ * refunds paid on an open day are compared only after its close.
+ * @type {(row: Row, field: Field) => boolean}
+ */
+function comparesNoReturns(row, { measure, comparison }) {
+  if (!comparison || !measure.hasReturns || measure === MEASURES.net) return false;
+  /** @type {(measure: Measure, statistic: string, bound?: string) => number | null | undefined} */
+  const readColumn = (measure, statistic, bound) => row[getColumnName({ measure, statistic, comparison }, bound)];
+  /** @param {string} statistic */
+  const isUnbounded = (statistic) => ['_low', '_high'].every((bound) => readColumn(measure, statistic, bound) === null);
+  const hasReturns = ['_current_total', '_previous_total'].some((side) => readColumn(MEASURES.returns, side));
+  return !hasReturns && ['_current_total', '_total_change'].some(isUnbounded);
+}
+
+/**
  * Reads a field of row. A bound that the query did not request equals the value.
  * @type {(row: Row, field: Field) => Figure}
  */
 export function readFigure(row, field) {
+  if (comparesNoReturns(row, field)) return { value: null, low: null, high: null };
   const [value = null, low = value, high = value] = ['', '_low', '_high'].map(
     (bound) => row[getColumnName(field, bound)],
   );

@@ -113,7 +113,9 @@ export function listPoints({ results: { series }, stores, scope, catalog }) {
   // A late posting takes sales from a day, and the reply does not say from which.
   const canBeMoved = stores.some(({ states }) => states.includes('posted_late'));
   const points = scope.grain === 'hour' ? listHours(scope, cohorts) : listBuckets(scope, cohorts, catalog);
-  const partialComparisons = listPartialComparisons(stores, scope);
+  const [finishedComparisons, unfinishedComparisons] = [false, true].map((isUnfinished) =>
+    listPartialComparisons(stores, scope, isUnfinished),
+  );
   return points.map((point) => {
     const row = rows.get(point.label);
     // An hour that no store has reported still has a row of bounds if its day has a folded cell.
@@ -122,7 +124,7 @@ export function listPoints({ results: { series }, stores, scope, catalog }) {
     const absence = canBeFolded && point.missingCount < point.storeCount / 2 ? 'folded' : reportedAbsence;
     return {
       ...point,
-      partialComparisons,
+      partialComparisons: point.missingCount > 0 ? unfinishedComparisons : finishedComparisons,
       row: isUnreported ? undefined : row,
       absence: checkZero(absence, row, scope.measure),
     };

@@ -129,15 +129,19 @@ export function resolveBoard(scope, catalog, hierarchy) {
     !options.other_stores;
   const level = searchText || hidesOtherStores ? child : (selectedLevel ?? parent);
 
-  // Any other board ignores the selection at and below its level, so that siblings stay listed.
-  const filter = pickDimensions(scope.filter, (dimension) => hidesOtherStores || ![level, child].includes(dimension));
+  // Any other board ignores the selection at its level, so that siblings stay listed.
+  const ignoredDimensions = hierarchy === LOCATIONS && options.other_stores ? [level, child] : [level];
+  const filter = pickDimensions(
+    scope.filter,
+    (dimension) => hidesOtherStores || !ignoredDimensions.includes(dimension),
+  );
   const namedMembers = searchText ? searchMembers(catalog, child, searchText) : null;
   const matches = namedMembers?.filter(compileFilter(filter, hierarchy));
   if (matches) filter[child] = matches.slice(0, MAX_SEARCH_MATCHES).map((member) => member.id);
   const outsideCount = (namedMembers?.length ?? 0) - (matches?.length ?? 0);
 
   // The share of a search result would be its share of the matches.
-  const columns = listTableColumns(scope, level).filter(({ id }) => id !== 'share' || !filter[child]);
+  const columns = listTableColumns(scope, level).filter(({ id }) => id !== 'share' || !filter[level]);
   const rank = scope.comparisons.length > 0 ? options[`${name}_rank`] : 'value';
   const sort = { gain: '-change', loss: 'change' }[rank] ?? options[`${name}_sort`];
   const sortColumn = columns.find(({ id }) => id === sort.replace(/^-/, '')) ?? columns[0];

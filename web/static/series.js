@@ -61,8 +61,25 @@ function useEstimates({ results: { series }, scope, points }) {
   return { points: estimatedPoints, problem: data?.hours.length === 0 ? 'Only closed days have an estimate.' : error };
 }
 
+/**
+ * Returns the rows that lead from the sum of the series to the card's figure. A series by hour does not read the daily
+ * category breakdowns, nor one by day the weekly ones.
+ * @type {(scope: Scope, results: PanelProps['results']) => { id: string, header: string, row: Row }[]}
+ */
+function listTotalRows({ measure, grain }, { series, totals }) {
+  const [sum, total] = [series, totals].map((result) => result.total[measure.column] ?? 0);
+  if (sum === total) return [{ id: 'total', header: 'Total', row: series.total }];
+  const restRow = { id: 'rest', header: `Not known by ${GRAINS[grain]}`, row: { [measure.column]: total - sum } };
+  const names = ['', '_low', '_high'].map((bound) => measure.column + bound);
+  return [
+    { id: 'sum', header: 'Sum of the above', row: series.total },
+    ...(measure.isRatio ? [] : [restRow]),
+    { id: 'total', header: 'Total', row: Object.fromEntries(names.map((name) => [name, totals.total[name]])) },
+  ];
+}
+
 /** @param {SeriesProps} props */
-function SeriesTable({ scope, points, hourlessRow, results: { series }, stores, onSelect }) {
+function SeriesTable({ scope, points, hourlessRow, results, stores, onSelect }) {
   const items = points.map((point) => ({
     id: point.label,
     header: html`<button onClick=${() => onSelect?.(point)}><span>${point.title}</span>
@@ -71,10 +88,10 @@ function SeriesTable({ scope, points, hourlessRow, results: { series }, stores, 
     row: point.row,
     getAbsence: () => point.absence,
   }));
-  const getAbsence = () => classifyAbsence(stores, series);
+  const getAbsence = () => classifyAbsence(stores, results.series);
   const footerItems = [
     { id: 'null', header: html`No hour<${HelpButton} topic="folded" />`, row: hourlessRow, getAbsence },
-    { id: 'total', header: 'Total', row: series.total, getAbsence },
+    ...listTotalRows(scope, results).map((item) => ({ ...item, getAbsence })),
   ];
   return html`<${FigureTable} scope=${scope} label=${capitalizeText(GRAINS[scope.grain])} items=${items}
     columns=${listTableColumns(scope, scope.grain)} footerItems=${footerItems.filter(({ row }) => row)} />`;
@@ -99,11 +116,13 @@ function SeriesChart(props) {
     'missing-band': bands.has('missing') && 'No data',
     'folded-band': bands.has('folded') && 'Folded or zero',
   };
-  // The total includes each day's category breakdown, which an hourly query does not read.
+  // The total includes the category breakdowns of days and weeks, which a finer query does not read.
   const drawnSum = points.reduce((sum, { row }) => sum + (row?.[measure.column] ?? 0), 0);
   const hourlessAmount = measure.isRatio ? 0 : (results.totals.total[measure.column] ?? 0) - drawnSum;
+  const grainName = scope.grain === 'hour' ? 'hour' : GRAINS[scope.grain];
   const note = html`<span class="note">
-    Another ${formatExact(hourlessAmount, measure)} has no hour, and is not drawn.<${HelpButton} topic="folded" />
+    Another ${formatExact(hourlessAmount, measure)} has no ${grainName}, and is not drawn.
+    <${HelpButton} topic="folded" />
   </span>`;
   const isAllFolded = bands.has('folded') && !points.some((point) => getPlottedValue(point, { measure }));
   const foldedText = hasAmount(results.totals.total, MEASURES.sales)

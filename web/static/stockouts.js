@@ -4,6 +4,7 @@ import { useMemo } from 'preact/hooks';
 import { SLOW_REFRESH_INTERVAL_MS, useResource } from './api.js';
 import { getName } from './catalog.js';
 import { EmptyState, Panel } from './controls.js';
+import { formatStoreNames } from './coverage.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { BASIS_POINTS, formatExact, formatInteger, MEASURES } from './measures.js';
@@ -39,6 +40,12 @@ export function useStoppedCategories(result, catalog) {
   }, [data]);
 }
 
+/** @type {(reply: StockOutsReply, catalog: Catalog) => string} */
+function describeUncheckedStores({ coverage: { unavailable, behind } }, catalog) {
+  const stores = [...unavailable, ...behind].map((id) => ({ store: catalog.members.store.get(id) ?? { id } }));
+  return stores.length > 0 ? `Not checked since their last hour received: ${formatStoreNames(stores)}.` : '';
+}
+
 /** @param {PanelProps} props */
 function StockOutList({ results: { totals }, scope, catalog, updateView }) {
   const { from, to, filter } = totals.query;
@@ -46,13 +53,18 @@ function StockOutList({ results: { totals }, scope, catalog, updateView }) {
   /** @type {ReturnType<typeof useResource<StockOutsReply>>} */
   const { data, error } = useResource('v1/estimates/stock-outs', JSON.stringify({ from, to, filter }), intervalMs);
   if (!data) return html`<p class="note">${error || 'Checking…'}</p>`;
-  const limitNote =
+  const notes = [
     data.checked_store_count < data.store_count &&
-    html`<p class="note">
-      Only the ${formatInteger(data.checked_store_count)} largest stores are checked. Choose a region for others.
-    </p>`;
+      `Only the ${formatInteger(data.checked_store_count)} largest stores are checked. Choose a region for others.`,
+    describeUncheckedStores(data, catalog),
+  ];
+  const limitNote = notes.filter(Boolean).map((text) => html`<p class="note">${text}</p>`);
   if (data.stock_outs.length === 0) {
-    return html`<p class="note">None found. Only popular categories in large stores can be checked.</p>${limitNote}`;
+    const text =
+      data.checked_store_count > 0
+        ? 'None found. Only popular categories in large stores can be checked.'
+        : 'Not checked: no selected store has sent sales of this day.';
+    return html`<p class="note">${text}</p>${limitNote}`;
   }
   /** @param {StockOutsReply['stock_outs'][number]} stockOut */
   const renderRow = ({ store, category, since, usual_sales_cents }) => html`<tr key=${`${store} ${category}`}>

@@ -241,7 +241,7 @@ export function StoresPage({ catalog, view, updateView }) {
       </div>
     </header>
     <${StickyBar}>
-      <${ResourceAlert} resource=${resource} />
+      <${ResourceAlert} resource=${resource} showsDetail />
       ${clearing && html`<${ClearingOutcome} ...${clearing} stores=${data?.stores ?? []} />`}
       ${silenceNotice && html`<${Alert}>${silenceNotice}<//>`}
     <//>

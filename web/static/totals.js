@@ -32,12 +32,12 @@ const renderLine = (label, figure) =>
  */
 function isPartlyCompared(row, measure, comparison, partialComparisons = []) {
   const { value, high } = readFigure(row, { measure, statistic: '_previous_total', comparison });
-  const leavesOutDays = partialComparisons.some(({ suffix }) => suffix === comparison.suffix);
-  return (value ?? high) !== null && (leavesOutDays || getUncomparedShare(row, measure, comparison) > 0);
+  const isCut = partialComparisons.some(({ suffix }) => suffix === comparison.suffix);
+  return (value ?? high) !== null && (isCut || getUncomparedShare(row, measure, comparison) > 0);
 }
 
 /**
- * The earlier period's value and the two changes from it. partialComparisons leave out a day of some store, so their
+ * The earlier period's value and the two changes from it. partialComparisons leave out a time of some store, so their
  * earlier total can be a part even where the current one is whole.
  * @param {{ row: Row, measure: Measure, comparison: Comparison, partialComparisons?: Comparison[],
  *   showsBounds?: boolean }} props
@@ -175,7 +175,8 @@ export function Totals({ results: { totals, returnDate }, stores, scope, catalog
     if (reason !== 'zero') return reason;
     return hasOnlyUnreleasedReturns(totals, measure, catalog) ? 'unreleased' : '';
   }
-  const partialComparisons = listPartialComparisons(stores, scope);
+  const leftOutHours = describeLeftOutHours(stores, totals);
+  const partialComparisons = listPartialComparisons(stores, scope, Boolean(leftOutHours));
   /** @type {(entry: [string, Measure], index: number) => Markup} */
   const renderCard = ([name, measure], index) => html`<button key=${name} id=${`total-${name}`} class="card"
     aria-pressed=${name === view.options.measure} aria-keyshortcuts=${index + 1}
@@ -190,8 +191,8 @@ export function Totals({ results: { totals, returnDate }, stores, scope, catalog
   if (scope.comparisons.some(({ to }) => to >= scope.from)) {
     notes.push('The periods overlap. "Compare with the weeks before" avoids that. ');
   }
-  if (scope.comparisons.some((comparison) => getUncomparedShare(total, MEASURES.sales, comparison) > 0)) {
-    reasons.push(`Only the part in both periods is compared. ${describeLeftOutHours(stores, totals)}`);
+  if (scope.comparisons.some((comparison) => isPartlyCompared(total, MEASURES.sales, comparison, partialComparisons))) {
+    reasons.push(`Only the part in both periods is compared. ${leftOutHours}`);
   }
   if (isAwaiting) reasons.push(scope.hasProductFilter ? PRODUCT_RETURNS_NOTE : SALE_DATE_NOTE);
   const note = html`<div id="comparison-note" class="note">

@@ -59,31 +59,8 @@ func buildReadableSheet(query *model.Query, result *model.Result, catalog *chain
 	if query.CompareDays != 0 {
 		b.addComparisonNotes()
 	}
-	b.moveNullRowLast()
+	b.sortAsShown()
 	return &b.sheet
-}
-
-// moveNullRowLast takes the folded row out of a ranking of one dimension, as the dashboard does.
-func (b *readableBuilder) moveNullRowLast() {
-	if len(b.result.Dimensions) != 1 {
-		return
-	}
-	rowIndex := slices.Index(b.result.Dimensions[0].Codes, model.NullCode)
-	if rowIndex < 0 {
-		return
-	}
-	for index := range b.columns {
-		if c := &b.columns[index]; c.valueType == typeNumber {
-			c.values = moveToEnd(c.values, rowIndex)
-		} else {
-			c.codes = moveToEnd(c.codes, rowIndex)
-		}
-	}
-}
-
-// moveToEnd returns a copy, because columns can share their codes.
-func moveToEnd[Value any](values []Value, index int) []Value {
-	return slices.Concat(values[:index], values[index+1:], values[index:index+1])
 }
 
 // extendDimensions gives each member of the first dimension a row, and each hour of a heat map. A sheet has at least

@@ -232,10 +232,10 @@ func (b *readableBuilder) computeRowCoverage(
 ) (row rowCoverage) {
 	var storeCounts [causeKindCount]int
 	var notes, unverified []string
-	absenceKind, isTrading, hasStarted := causeKindCount, false, false
+	absenceKind, hasStarted, tradingCount, lackingCount := causeKindCount, false, 0, 0
 	for _, store := range stores {
 		isStoreTrading := slices.ContainsFunc(days, store.IsTradingDay)
-		isTrading = isTrading || isStoreTrading
+		storeKind := causeKindCount
 		hasStarted = hasStarted || isStoreTrading && days[0] < store.firstUnreleasedDay &&
 			(slot == cell.NoSlot || b.result.Coverage.HasEnded || store.hasEndedBy(days[0], slot, b.result.Coverage.Through))
 		var isCounted [causeKindCount]bool
@@ -250,7 +250,7 @@ func (b *readableBuilder) computeRowCoverage(
 			isExpected := isStoreTrading || c.kind <= causeBehind && slices.ContainsFunc(days, store.IsWithinDates)
 			hasArrived := slot != cell.NoSlot && !c.since.IsZero() && store.hasEndedBy(days[len(days)-1], slot, c.since)
 			if isOwn && isExpected && !hasArrived && b.canHideSales(c.kind, len(days)) {
-				absenceKind = min(absenceKind, c.kind)
+				storeKind = min(storeKind, c.kind)
 			}
 			row.isPartial = row.isPartial || c.kind < causeCleared
 			if kind := getGroupKind(c.kind); !b.hasStoreRows && groupNotes[kind] != "" {
@@ -263,6 +263,13 @@ func (b *readableBuilder) computeRowCoverage(
 			} else if !slices.Contains(notes, c.note) {
 				notes = append(notes, c.note)
 			}
+		}
+		absenceKind = min(absenceKind, storeKind)
+		if isStoreTrading {
+			tradingCount++
+		}
+		if storeKind <= causeUnrecorded {
+			lackingCount++
 		}
 	}
 	var counts []string
@@ -283,12 +290,20 @@ func (b *readableBuilder) computeRowCoverage(
 	row.comparisonNote = b.describeLeftOutStores(stores)
 	row.note = strings.Join(notes, "; ")
 	switch {
-	case !isTrading && absenceKind > causeBehind:
+	case tradingCount == 0 && absenceKind > causeBehind:
 		row.absence = absenceClosed
 	case !hasStarted && absenceKind > causeUnrecorded:
 		row.absence = absenceMissing
+	case lackingCount > 0 && 2*lackingCount < tradingCount && b.selectsProducts():
+		row.absence = absenceWithheld // A minority of the stores does not explain why the others lack a product.
 	case absenceKind < causeKindCount:
 		row.absence = absences[absenceKind]
 	}
 	return row
+}
+
+func (b *readableBuilder) selectsProducts() bool {
+	return len(b.query.Filter.Department)+len(b.query.Filter.Category) > 0 ||
+		slices.Contains(b.query.GroupBy, model.DimensionDepartment) ||
+		slices.Contains(b.query.GroupBy, model.DimensionCategory)
 }

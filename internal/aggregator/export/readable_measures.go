@@ -114,7 +114,8 @@ func (n measureName) hasReturns() bool { return n.hasInput(measures.Returns) }
 
 // canLackFoldedAmounts is false for a bound, and for the measures that describe the released cells themselves.
 func (n measureName) canLackFoldedAmounts() bool {
-	return n.bound == "" && n.measure != "folded_sales_cents" && !strings.HasSuffix(n.measure, "_count")
+	id, found := measures.FindByName(n.measure)
+	return n.bound == "" && found && measures.Definitions[id].Kind != measures.KindFolding
 }
 
 // addMeasures adds the values and then the bounds. It returns whether folding may have changed each row.
@@ -136,6 +137,9 @@ func (b *readableBuilder) addMeasures() (isBounded []bool) {
 		}
 		if isOwnFigure && name.hasReturns() {
 			b.removeUnverifiedZeros(values)
+		}
+		if !isOwnFigure && name.bound == "" && name.hasReturns() && name.measure != "net_cents" {
+			b.removeUncomparedReturns(name, values)
 		}
 		if b.isSelectionEmpty {
 			values = padRows(values[:0], b.rowCount, model.Null)
@@ -174,6 +178,17 @@ func (b *readableBuilder) removeUnprovenZeros(values []int64) {
 func (b *readableBuilder) removeUnverifiedZeros(values []int64) {
 	for _, rowIndex := range b.result.UnverifiedRows {
 		if rowIndex < b.result.RowCount && values[rowIndex] == 0 {
+			values[rowIndex] = model.Null
+		}
+	}
+}
+
+// removeUncomparedReturns empties each 0 of a compared column in a partial row, unless it has a bound. The refunds paid
+// on an open day are on neither side.
+func (b *readableBuilder) removeUncomparedReturns(name measureName, values []int64) {
+	high := b.result.GetMeasure(name.measure + name.statistic + "_high" + name.comparison)
+	for rowIndex := range b.result.RowCount {
+		if values[rowIndex] == 0 && b.coverages[rowIndex].isPartial && (high == nil || high.Values[rowIndex] == model.Null) {
 			values[rowIndex] = model.Null
 		}
 	}
