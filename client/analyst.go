@@ -92,7 +92,8 @@ func (a *Analyst) rankReplicas() []*replica {
 }
 
 func (a *Analyst) sendQuery(ctx context.Context, replica *replica, body []byte) (*Result, error) {
-	header := http.Header{"Accept": {BinaryMediaTypeV3 + ", " + BinaryMediaTypeV2}, "Content-Type": {"application/json"}}
+	const mediaTypes = BinaryMediaTypeV4 + ", " + BinaryMediaTypeV3 + ", " + BinaryMediaTypeV2
+	header := http.Header{"Accept": {mediaTypes}, "Content-Type": {"application/json"}}
 	directory := a.directory.Load()
 	if directory != nil {
 		header[DirectoryHeader] = []string{strconv.FormatUint(directory.GetFingerprint(), 10)}

@@ -43,7 +43,9 @@ func (r *batchReply) unpackShared(directory *revisionDirectory) (Result, error) 
 	if r.PackedCaveats != nil {
 		d = encoding.NewDecoder(r.PackedCaveats)
 		for _, set := range c.IterateCaveatSets() {
-			*set = unpackStoreSet(&d, len(storeIDs))
+			if set != &c.Overdue || d.Len() > 0 { // An aggregator of 0.5.0 omits it.
+				*set = unpackStoreSet(&d, len(storeIDs))
+			}
 		}
 		if d.Err() != nil {
 			return Result{}, fmt.Errorf("packed_caveats is malformed: %w", d.Err())

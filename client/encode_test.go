@@ -37,6 +37,8 @@ func TestEncodingMatchesGoldenFile(t *testing.T) {
 	checkGoldenFile(t, "testdata/result_v2.hex", result, model.AppendResultV2(nil, result, 0))
 	result.Coverage.Caveats = resulttest.BuildCaveats()
 	checkGoldenFile(t, "testdata/result_v3.hex", result, client.AppendResult(nil, result, 0))
+	result.Coverage.Overdue = model.StoreSet{0b0100}
+	checkGoldenFile(t, "testdata/result_v4.hex", result, model.AppendResultV4(nil, result, 0))
 }
 
 func checkGoldenFile(t *testing.T, path string, result *client.Result, encoded []byte) {

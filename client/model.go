@@ -52,6 +52,7 @@ const (
 	GapCleared               = model.GapCleared
 	GapClearedSilence        = model.GapClearedSilence
 	BinaryMediaTypeV2        = model.BinaryMediaTypeV2
+	BinaryMediaTypeV4        = model.BinaryMediaTypeV4
 	BinaryMediaTypeV3        = model.BinaryMediaTypeV3
 	UnverifiedRemedy         = model.UnverifiedRemedy
 	DirectoryHeader          = model.DirectoryHeader

@@ -163,7 +163,7 @@ type BatchReply = {
   stores: StoreSet;
   versions: number[];
   coverage: Record<'behind' | 'withholding' | 'posted_late' | 'unavailable', StoreSet> &
-    Partial<Record<'unverified' | 'unallocated_replay' | LeftOutSet, StoreSet>> & {
+    Partial<Record<'unverified' | 'unallocated_replay' | 'overdue' | LeftOutSet, StoreSet>> & {
       unverified_days?: (DayRange & { store: string })[];
       behind_since: (string | null)[];
       gaps: Gap[];

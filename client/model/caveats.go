@@ -20,6 +20,9 @@ type Caveats struct {
 	UnallocatedReplay StoreSet
 	// LeftOut describes the comparisons of Query.CompareDays and Query.AlsoCompareDays.
 	LeftOut [2]LeftOutStores
+	// Overdue holds the stores that have released the range, and then stopped while a late sale or a return could still
+	// change it. They may hold one. That makes no result inexact, since some stores are offline on any day.
+	Overdue StoreSet
 }
 
 // LeftOutStores names the stores of which a comparison leaves out a whole day that has sales on either side.
@@ -48,6 +51,7 @@ func (c *Caveats) IterateCaveatSets() iter.Seq2[string, *StoreSet] {
 	return func(yield func(string, *StoreSet) bool) {
 		_ = yield("unverified", &c.Unverified) && yield("unallocated_replay", &c.UnallocatedReplay) &&
 			yield("uncompared", &c.LeftOut[0].Uncompared) && yield("not_like_for_like", &c.LeftOut[0].NotLikeForLike) &&
-			yield("uncompared_2", &c.LeftOut[1].Uncompared) && yield("not_like_for_like_2", &c.LeftOut[1].NotLikeForLike)
+			yield("uncompared_2", &c.LeftOut[1].Uncompared) && yield("not_like_for_like_2", &c.LeftOut[1].NotLikeForLike) &&
+			yield("overdue", &c.Overdue)
 	}
 }

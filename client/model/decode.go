@@ -14,13 +14,13 @@ import (
 // minColumnBytes is the least size of an encoded column, which bounds the lists of a decoded result.
 const minColumnBytes = 3
 
-// DecodeResult decodes the output of AppendResult or AppendResultV2. known is the Directory whose fingerprint the
+// DecodeResult decodes the output of any version of AppendResult. known is the Directory whose fingerprint the
 // request named, or nil. The result refers to data, which the caller must not reuse.
 func DecodeResult(data []byte, known *Directory) (*Result, error) {
 	r := &reader{encoding.NewDecoder(data)}
 	magic := string(r.ReadFixed(len(binaryMagic)))
-	if magic != binaryMagic && magic != binaryMagicV2 {
-		return nil, fmt.Errorf("result starts with %q, expected %q", magic, binaryMagic)
+	if magic != binaryMagicV4 && magic != binaryMagic && magic != binaryMagicV2 {
+		return nil, fmt.Errorf("result starts with %q, expected %q", magic, binaryMagicV4)
 	}
 	result := &Result{Directory: r.readDirectory(known)}
 	if r.Err() != nil {
@@ -55,8 +55,11 @@ func DecodeResult(data []byte, known *Directory) (*Result, error) {
 	result.IsExact, result.Coverage.HasEnded = r.ReadCount(1) == 1, r.ReadCount(1) == 1
 	result.From, result.To, result.Coverage.NoDataBefore = r.ReadString(), r.ReadString(), r.ReadString()
 	result.Coverage.PostedLate = r.readStoreSet(len(result.Directory.ids))
-	if magic == binaryMagic {
+	if magic != binaryMagicV2 {
 		result.Coverage.Caveats = r.readCaveats(len(result.Directory.ids))
+	}
+	if magic == binaryMagicV4 {
+		result.Coverage.Overdue = r.readStoreSet(len(result.Directory.ids))
 	}
 	r.Check(r.Len() == 0, "trailing bytes")
 	if r.Err() != nil {
@@ -204,7 +207,9 @@ func (r *reader) readGaps() (gaps []Gap) {
 
 func (r *reader) readCaveats(storeCount int) (caveats Caveats) {
 	for _, stores := range caveats.IterateCaveatSets() {
-		*stores = r.readStoreSet(storeCount)
+		if stores != &caveats.Overdue {
+			*stores = r.readStoreSet(storeCount)
+		}
 	}
 	for range r.ReadCount(r.Len() / 3) {
 		caveats.UnverifiedDays = append(caveats.UnverifiedDays, StoreDays{r.ReadString(), r.ReadString(), r.ReadString()})

@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	// BinaryMediaTypeV3 is the Accept and Content-Type value of the encoding in docs/internals/formats/result.md.
+	// BinaryMediaTypeV4 is the Accept and Content-Type value of the encoding in docs/internals/formats/result.md.
+	BinaryMediaTypeV4 = "application/vnd.storesum.result.v4"
+	// BinaryMediaTypeV3 is that of the encoding without Caveats.Overdue.
 	BinaryMediaTypeV3 = "application/vnd.storesum.result.v3"
 	// BinaryMediaTypeV2 is that of the encoding without Caveats.
 	BinaryMediaTypeV2 = "application/vnd.storesum.result.v2"
@@ -21,15 +23,27 @@ const (
 	// LoadHeader is the number of other requests and sub-queries that the aggregator had in progress when a query arrived.
 	LoadHeader = "Storesum-Load"
 
-	binaryMagic, binaryMagicV2 = "SSR\x03", "SSR\x02"
+	binaryMagicV4, binaryMagic, binaryMagicV2 = "SSR\x04", "SSR\x03", "SSR\x02"
 )
 
-// AppendResult appends the binary encoding of result to buffer. It omits the Directory if its fingerprint is
+// AppendResult appends result to buffer as BinaryMediaTypeV3. It omits the Directory if its fingerprint is
 // knownFingerprint.
 func AppendResult(buffer []byte, result *Result, knownFingerprint uint64) []byte {
-	buffer = appendV2Fields(append(buffer, binaryMagic...), result, knownFingerprint)
+	return appendV3Fields(append(buffer, binaryMagic...), result, knownFingerprint)
+}
+
+// AppendResultV4 is AppendResult for BinaryMediaTypeV4.
+func AppendResultV4(buffer []byte, result *Result, knownFingerprint uint64) []byte {
+	buffer = appendV3Fields(append(buffer, binaryMagicV4...), result, knownFingerprint)
+	return appendStoreSet(buffer, result.Coverage.Overdue)
+}
+
+func appendV3Fields(buffer []byte, result *Result, knownFingerprint uint64) []byte {
+	buffer = appendV2Fields(buffer, result, knownFingerprint)
 	for _, stores := range result.Coverage.IterateCaveatSets() {
-		buffer = appendStoreSet(buffer, *stores)
+		if stores != &result.Coverage.Overdue {
+			buffer = appendStoreSet(buffer, *stores)
+		}
 	}
 	buffer = appendCount(buffer, len(result.Coverage.UnverifiedDays))
 	for _, days := range result.Coverage.UnverifiedDays {

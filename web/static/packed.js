@@ -146,12 +146,14 @@ export function unpackBatch(reply) {
     .map((seconds) => (seconds ? new Date(seconds * 1000).toISOString().replace('.000', '') : null));
   const caveatReader = new Reader(packed_caveats ?? '');
   const caveats = packed_caveats && Object.fromEntries(CAVEAT_SETS.map((name) => [name, caveatReader.readStoreSet()]));
+  // An aggregator of 0.5.0 omits the last set.
+  const overdue = caveatReader.hasMore() ? { overdue: caveatReader.readStoreSet() } : {};
   const gaps = readGaps(reader, gap_reasons);
   return {
     ...chain,
     stores,
     versions,
-    coverage: { ...coverage, ...caveats, behind, behind_since, withholding, posted_late, unavailable, gaps },
+    coverage: { ...coverage, ...caveats, ...overdue, behind, behind_since, withholding, posted_late, unavailable, gaps },
     results: results.map((result) => ('packed_measures' in result ? unpackResult(result) : result)),
   };
 }

@@ -34,6 +34,7 @@ paths:
             Content-Disposition: {description: For an export. The file name has the range and the status., schema: {type: string}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Result"}}
+            application/vnd.storesum.result.v4: {}
             application/vnd.storesum.result.v3: {}
             application/vnd.storesum.result.v2: {}
             text/csv: {}
@@ -704,6 +705,7 @@ components:
             pending_return_store_count: {type: integer}
             unverified: {$ref: "#/components/schemas/IDs"}
             unallocated_replay: {$ref: "#/components/schemas/IDs"}
+            overdue: {$ref: "#/components/schemas/IDs"}
             uncompared: {$ref: "#/components/schemas/IDs"}
             not_like_for_like: {$ref: "#/components/schemas/IDs"}
             uncompared_2: {$ref: "#/components/schemas/IDs"}
@@ -759,6 +761,7 @@ components:
                   reason: {type: string}
             unverified: {$ref: "#/components/schemas/StoreSet"}
             unallocated_replay: {$ref: "#/components/schemas/StoreSet"}
+            overdue: {$ref: "#/components/schemas/StoreSet"}
             uncompared: {$ref: "#/components/schemas/StoreSet"}
             not_like_for_like: {$ref: "#/components/schemas/StoreSet"}
             uncompared_2: {$ref: "#/components/schemas/StoreSet"}

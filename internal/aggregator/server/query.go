@@ -192,13 +192,15 @@ func (e *exchange) writeResult(format export.Format, request *model.Query, resul
 	}
 	content := reply{mediaType: format.MediaType, timing: result.Timing, encode: encode}
 	switch accepted := resultMediaTypePattern.FindAllString(e.request.Header.Get("Accept"), -1); {
+	case slices.Contains(accepted, model.BinaryMediaTypeV4):
+		content.mediaType, content.encode = model.BinaryMediaTypeV4, e.buildBinaryEncoder(result, model.AppendResultV4)
 	case slices.Contains(accepted, model.BinaryMediaTypeV3):
 		content.mediaType, content.encode = model.BinaryMediaTypeV3, e.buildBinaryEncoder(result, model.AppendResult)
 	case slices.Contains(accepted, model.BinaryMediaTypeV2):
 		content.mediaType, content.encode = model.BinaryMediaTypeV2, e.buildBinaryEncoder(result, model.AppendResultV2)
 	case len(accepted) > 0:
 		return httpapi.NewInvalidError("this aggregator encodes results as JSON or %s; upgrade the client",
-			model.BinaryMediaTypeV3)
+			model.BinaryMediaTypeV4)
 	}
 	content.class, err = e.admitEncoding(scan.EstimateResultBytes(result), false)
 	if err != nil {

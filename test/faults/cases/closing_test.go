@@ -176,6 +176,8 @@ func TestClosedStoreWithLateSalesIsUnfinished(t *testing.T) {
 	f, s := startTradingStore(t, getTime(1, 7))
 	f.Chain.Stores[0].Closed = formatDate(0)
 	f.applyChain()
+	// A gateway that lacks the closed date also withholds the current day.
+	s.waitForStatus("on the new revision", func(status gatewayStatus) bool { return status.ChainRevision == 2 })
 	s.sendLateSales(0)
 	s.Kill()
 	f.requireChainStatus(2, "partial")

@@ -49,6 +49,7 @@ func (t *Tracker) ComputeCoverage(
 	}
 	hasInexactDay := make([]bool, len(answers))
 	behind, withholding := make(shardSets, len(statuses)), make(shardSets, len(statuses))
+	overdue := make(shardSets, len(statuses))
 	for index := range answers {
 		a, result := &answers[index], answers[index].Result
 		sameIndex := slices.IndexFunc(answers[:index], func(other Answer) bool { return a.Scope.HasSameScope(&other.Scope) })
@@ -58,7 +59,7 @@ func (t *Tracker) ComputeCoverage(
 		} else {
 			builder := coverageBuilder{
 				layout: t.layout, statuses: statuses, unavailable: unavailable, scope: &a.Scope, now: now,
-				gaps: &gaps, behind: behind, withholding: withholding,
+				gaps: &gaps, behind: behind, withholding: withholding, overdue: overdue,
 			}
 			result.Status, result.Coverage = builder.coverScope()
 			isUnverified := view.addFlaggedStores(&lists.Unverified, &a.Scope, layout.FlagUnverified)
@@ -74,6 +75,7 @@ func (t *Tracker) ComputeCoverage(
 			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated
 	}
 	lists.Behind, lists.Withholding = behind.toStoreSet(t.layout), withholding.toStoreSet(t.layout)
+	lists.Overdue = overdue.toStoreSet(t.layout)
 	lists.UnverifiedDays = view.listUnverifiedDays(answers, lists.Unverified)
 	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups(t)
 	for code := range lists.Behind.IterateCodes() {
@@ -93,7 +95,7 @@ type coverageBuilder struct {
 	now         ChainTime
 	gaps        *gapCollector
 
-	behind, withholding shardSets
+	behind, withholding, overdue shardSets
 	// zones is indexed by Calendar.Index.
 	zones []zoneTimes
 	// lastRangeEnd and lastOverdueEnd are the latest over zones.
@@ -134,6 +136,7 @@ func (b *coverageBuilder) coverScope() (status string, coverage model.Coverage) 
 		if len(available.Members) > 0 {
 			status := b.statuses[stores.Code]
 			b.addBehindStores(available, status)
+			b.addOverdueStores(available, status)
 			b.addWithholdingStores(available, status)
 			b.addGapsBeforeRecording(available, status)
 		}
