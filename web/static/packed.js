@@ -153,7 +153,17 @@ export function unpackBatch(reply) {
     ...chain,
     stores,
     versions,
-    coverage: { ...coverage, ...caveats, ...overdue, behind, behind_since, withholding, posted_late, unavailable, gaps },
+    coverage: {
+      ...coverage,
+      ...caveats,
+      ...overdue,
+      behind,
+      behind_since,
+      withholding,
+      posted_late,
+      unavailable,
+      gaps,
+    },
     results: results.map((result) => ('packed_measures' in result ? unpackResult(result) : result)),
   };
 }
