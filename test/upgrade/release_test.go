@@ -15,16 +15,20 @@ type release struct {
 	isFirst bool
 	// hasNegativeLimits means that its bounds allow for coupons, as the current ones do.
 	hasNegativeLimits bool
+	// lacksLocalTokens means that its settle does not look for a gateway's own admin token.
+	lacksLocalTokens bool
 }
 
 func buildRelease(t *testing.T, commit string) release {
 	if commit == clustertest.FirstCommit {
-		return release{binary: filepath.Join(clustertest.BuildRelease(t, commit), "storesum"), isFirst: true}
+		binary := filepath.Join(clustertest.BuildRelease(t, commit), "storesum")
+		return release{binary: binary, isFirst: true, lacksLocalTokens: true}
 	}
 	directory := clustertest.BuildRelease(t, commit, "testdata/oldclient")
 	return release{
 		binary: filepath.Join(directory, "storesum"), clientBinary: filepath.Join(directory, "oldclient"),
 		hasNegativeLimits: commit == clustertest.PreviousCommit,
+		lacksLocalTokens:  commit == clustertest.SecondCommit || commit == clustertest.ThirdCommit,
 	}
 }
 

@@ -51,6 +51,25 @@ func (f *fixture) copyReleasedDirectory() {
 	requireNoError(f.t, os.CopyFS(f.releasedDirectory, os.DirFS(f.BundleDirectory)))
 }
 
+// settleWithOldCommand requires that a command which cannot find the local tokens is told of them, and works with them.
+func (f *fixture) settleWithOldCommand(gatewayFlags []string) {
+	directory := f.releasedDirectory
+	listArguments := func() []string { return append([]string{"settle", "--chain-dir", directory}, gatewayFlags...) }
+	if f.previous.lacksLocalTokens {
+		output, err := exec.CommandContext(f.ctx, f.previous.binary, listArguments()...).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "needs the admin.token in") {
+			f.t.Errorf("a settle without the local token returned %v:\n%s", err, output)
+		}
+		directory = filepath.Join(f.t.TempDir(), "bundles")
+		requireNoError(f.t, os.CopyFS(directory, os.DirFS(f.releasedDirectory)))
+		for _, s := range f.stores {
+			path := filepath.Join(directory, "stores", s.ID, "admin.token")
+			requireNoError(f.t, os.WriteFile(path, []byte(s.AdminToken), 0o600))
+		}
+	}
+	f.runCommand(f.previous.binary, listArguments()...)
+}
+
 // requireOldCommands settles with the released CLI, and compares its answers with the tills.
 func (f *fixture) requireOldCommands() {
 	directory := f.releasedDirectory
@@ -59,7 +78,7 @@ func (f *fixture) requireOldCommands() {
 	for _, s := range f.stores {
 		gateways = append(gateways, "--gateway", s.ID+"="+s.HTTPAddress)
 	}
-	f.runCommand(f.previous.binary, append([]string{"settle", "--chain-dir", directory}, gateways...)...)
+	f.settleWithOldCommand(gateways)
 	for _, command := range [][]string{{"verify", "--wait", testTimeout.String()}, {"status"}} {
 		f.runCommand(f.previous.binary, slices.Concat(command, access, gateways)...)
 	}
