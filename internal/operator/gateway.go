@@ -45,6 +45,7 @@ func (o *Operator) ReplaceGateway(ctx context.Context, storeID string) error {
 			DefaultTokenDays, bundlePath, tokens[0])
 	}
 	o.printLine("then run: storesum gateway --bundle BUNDLE --data-dir EMPTY_DIRECTORY --listen ADDRESS")
+	o.printLine("the admin token is new too: copy the new bundle to each other machine that runs a relay or imports")
 	o.reportReplayDays(ctx, storeID)
 	return nil
 }

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -16,12 +17,15 @@ func (n *Nodes) Settle(ctx context.Context, writer io.Writer, waitForAck bool) e
 		if err != nil {
 			return "", err
 		}
-		if waitForAck { // A new gateway gives its totals only after its first connection.
+		if waitForAck { // A remote caller gets only acked totals.
 			err = store.WaitUntilAcked(ctx, version)
 		}
 		var totals client.GatewayTotals
 		if err == nil {
 			totals, err = store.GetTotals(ctx)
+			if refused, isRefused := errors.AsType[*client.Error](err); isRefused && refused.Code == client.CodeUnavailable {
+				return fmt.Sprintf("settled at version %d; no totals: %s", version, refused.Message), nil
+			}
 		}
 		if err != nil {
 			return "", fmt.Errorf("settled at version %d, but: %w", version, err)
