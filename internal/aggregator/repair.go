@@ -67,6 +67,7 @@ func (n *Node) buildRepairReport(ctx context.Context, request *wire.RepairReques
 	for id, silence := range n.core.ListSilences() {
 		report.SilenceMilliseconds[id] = silence.Milliseconds()
 	}
+	report.Exclusions = n.core.ListBoundExclusions()
 	if n.core.IsDiskFailing() {
 		report.AvailableBytes = 0
 	}

@@ -67,11 +67,11 @@ func (c *Catalog) PlaceNewStores(firstNewCode, plannedNodeCount int) {
 	}
 	// A node that holds nothing may not be running yet.
 	nodes := slices.DeleteFunc(c.listPlacementNodes(), func(node placement.Node) bool { return !c.HoldsShards(node.ID) })
+	nodeCount := max(len(nodes), plannedNodeCount)
 	if len(nodes) < c.ReplicationFactor {
-		nodes = c.listPlacementNodes()
+		nodes, nodeCount = c.listInitialNodes(), max(len(c.listPlacementNodes()), plannedNodeCount)
 	}
 	stores := c.listPlacementStores(firstNewCode)
-	nodeCount := max(len(nodes), plannedNodeCount)
 	shards := placement.AssignStores(stores, len(c.Placement.Shards), nodeCount, c.ReplicationFactor)
 	for code, store := range stores {
 		c.Stores[code].Shard = ShardCode(store.Shard)
@@ -82,11 +82,25 @@ func (c *Catalog) PlaceNewStores(firstNewCode, plannedNodeCount int) {
 	for code, shard := range c.Placement.Shards {
 		shards[code].Replicas = shard.GetFinalReplicas()
 	}
-	placement.PlaceNewShards(shards, nodes, c.ReplicationFactor)
+	placement.PlaceNewShards(shards, nodes, min(c.ReplicationFactor, len(nodes)))
 	for _, shard := range shards[len(c.Placement.Shards):] {
 		c.Placement.Shards = append(c.Placement.Shards, Shard{Replicas: shard.Replicas})
 	}
 	c.Placement.Number++
+}
+
+// listInitialNodes returns the nodes for new shards while too few of the chain file's hold any: all present holders,
+// from which the new shards move with the others. Only a new chain has none, and uses the chain file's.
+func (c *Catalog) listInitialNodes() (nodes []placement.Node) {
+	for _, aggregator := range c.Aggregators {
+		if c.HoldsShards(aggregator.ID) {
+			nodes = append(nodes, placement.Node{ID: aggregator.ID, Zone: aggregator.GetZone()})
+		}
+	}
+	if len(nodes) == 0 {
+		return c.listPlacementNodes()
+	}
+	return nodes
 }
 
 func (c *Catalog) listPlacementStores(firstNewCode int) []placement.Store {

@@ -38,6 +38,10 @@ func (o *Operator) ReplaceAggregator(ctx context.Context, chainFilePath, oldID, 
 }
 
 func planReplacement(catalog *chain.Catalog, oldID, newID string) (targets [][]string, err error) {
+	// An automatic repair has moved the shards, or is moving them, and no record says which.
+	if slices.Contains(catalog.Placement.Replaced, oldID) {
+		return catalog.PlanRebalance(), nil
+	}
 	// Once the move has ended, as on a rerun, only newID holds shards.
 	if !catalog.HoldsShards(oldID) && !catalog.HoldsShards(newID) {
 		return nil, fmt.Errorf("%s holds no shard, so %s would get none; name the aggregator whose shards must move, "+

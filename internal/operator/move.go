@@ -27,7 +27,7 @@ func (o *Operator) moveShards(ctx context.Context, targets [][]string) error {
 			}
 		}
 		for code, shard := range next.Placement.Shards[:len(targets)] { // Another command may have added shards.
-			step := placement.GetNextStep(shard.Replicas, targets[code], lostIDs)
+			step := placement.GetNextStep(shard.Replicas, targets[code], lostIDs, next.CountLargestZone)
 			if !slices.Equal(step, slices.Sorted(slices.Values(shard.Replicas))) {
 				next.Placement.Shards[code].Next = step
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/pki"
 )
 
@@ -52,5 +53,21 @@ func TestMoveWaitsUntilItsReplicasReachEachOther(t *testing.T) {
 	}), "to respond")
 	if output := m.output.String(); !strings.Contains(output, "cannot reach agg-1") || strings.Contains(output, "moving") {
 		t.Errorf("the command printed %q, expected it to name agg-1 and move nothing", output)
+	}
+}
+
+func TestReplacementTakesOverFromAnAutomaticRepair(t *testing.T) {
+	catalog := &chain.Catalog{
+		ReplicationFactor: 3, Stores: []chain.Store{{}},
+		Aggregators: []chain.Aggregator{
+			{ID: "dead", Leaving: true, Lost: true}, {ID: "b"}, {ID: "c"}, {ID: "spare", Spare: true}, {ID: "new"},
+		},
+		Placement: chain.Placement{
+			Shards: []chain.Shard{{Replicas: []string{"b", "c", "spare"}}}, Replaced: []string{"dead"},
+		},
+	}
+	targets, err := planReplacement(catalog, "dead", "new")
+	if err != nil || strings.Join(targets[0], " ") != "b c new" {
+		t.Errorf("got the targets %v and error %v, expected b, c and new", targets, err)
 	}
 }

@@ -139,8 +139,10 @@ type RepairReport struct {
 	SilenceMilliseconds map[string]int64 `protobuf:"bytes,2,rep,name=silence_milliseconds,json=silenceMilliseconds,proto3" json:"silence_milliseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Free disk space, or 0 if the disk is failing.
 	AvailableBytes uint64 `protobuf:"varint,3,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The exclusions that restrict the sender's votes.
+	Exclusions    []*Exclusion `protobuf:"bytes,4,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairReport) Reset() {
@@ -192,6 +194,13 @@ func (x *RepairReport) GetAvailableBytes() uint64 {
 		return x.AvailableBytes
 	}
 	return 0
+}
+
+func (x *RepairReport) GetExclusions() []*Exclusion {
+	if x != nil {
+		return x.Exclusions
+	}
+	return nil
 }
 
 type Payload struct {
@@ -1315,11 +1324,14 @@ const file_peer_proto_rawDesc = "" +
 	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\x1a\x0fuser_data.proto\"R\n" +
 	"\rRepairRequest\x12)\n" +
 	"\x10placement_number\x18\x01 \x01(\x04R\x0fplacementNumber\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x90\x02\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xc8\x02\n" +
 	"\fRepairReport\x12(\n" +
 	"\x10caught_up_shards\x18\x01 \x03(\rR\x0ecaughtUpShards\x12e\n" +
 	"\x14silence_milliseconds\x18\x02 \x03(\v22.storesum.v1.RepairReport.SilenceMillisecondsEntryR\x13silenceMilliseconds\x12'\n" +
-	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x1aF\n" +
+	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x126\n" +
+	"\n" +
+	"exclusions\x18\x04 \x03(\v2\x16.storesum.v1.ExclusionR\n" +
+	"exclusions\x1aF\n" +
 	"\x18SilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"i\n" +
@@ -1488,42 +1500,43 @@ var file_peer_proto_goTypes = []any{
 }
 var file_peer_proto_depIdxs = []int32{
 	13, // 0: storesum.v1.RepairReport.silence_milliseconds:type_name -> storesum.v1.RepairReport.SilenceMillisecondsEntry
-	6,  // 1: storesum.v1.PeerMessage.probe:type_name -> storesum.v1.Probe
-	7,  // 2: storesum.v1.PeerMessage.status:type_name -> storesum.v1.Status
-	17, // 3: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
-	12, // 4: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
-	17, // 5: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
-	5,  // 6: storesum.v1.PeerMessage.register_report:type_name -> storesum.v1.RegisterReport
-	17, // 7: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
-	14, // 8: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
-	14, // 9: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
-	11, // 10: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
-	9,  // 11: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
-	8,  // 12: storesum.v1.Status.former_stores:type_name -> storesum.v1.FormerStores
-	11, // 13: storesum.v1.FormerStores.entries:type_name -> storesum.v1.Entry
-	10, // 14: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
-	15, // 15: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
-	16, // 16: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
-	0,  // 17: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
-	18, // 18: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
-	19, // 19: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
-	4,  // 20: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
-	20, // 21: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
-	3,  // 22: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
-	21, // 23: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
-	1,  // 24: storesum.v1.Peer.CallRepair:input_type -> storesum.v1.RepairRequest
-	22, // 25: storesum.v1.Peer.ExchangeUserData:input_type -> storesum.v1.UserData
-	3,  // 26: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
-	23, // 27: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
-	3,  // 28: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
-	24, // 29: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
-	2,  // 30: storesum.v1.Peer.CallRepair:output_type -> storesum.v1.RepairReport
-	22, // 31: storesum.v1.Peer.ExchangeUserData:output_type -> storesum.v1.UserData
-	26, // [26:32] is the sub-list for method output_type
-	20, // [20:26] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 1: storesum.v1.RepairReport.exclusions:type_name -> storesum.v1.Exclusion
+	6,  // 2: storesum.v1.PeerMessage.probe:type_name -> storesum.v1.Probe
+	7,  // 3: storesum.v1.PeerMessage.status:type_name -> storesum.v1.Status
+	17, // 4: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
+	12, // 5: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
+	17, // 6: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
+	5,  // 7: storesum.v1.PeerMessage.register_report:type_name -> storesum.v1.RegisterReport
+	17, // 8: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
+	14, // 9: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
+	14, // 10: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
+	11, // 11: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
+	9,  // 12: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
+	8,  // 13: storesum.v1.Status.former_stores:type_name -> storesum.v1.FormerStores
+	11, // 14: storesum.v1.FormerStores.entries:type_name -> storesum.v1.Entry
+	10, // 15: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
+	15, // 16: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
+	16, // 17: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
+	0,  // 18: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
+	18, // 19: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
+	19, // 20: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
+	4,  // 21: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
+	20, // 22: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
+	3,  // 23: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
+	21, // 24: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
+	1,  // 25: storesum.v1.Peer.CallRepair:input_type -> storesum.v1.RepairRequest
+	22, // 26: storesum.v1.Peer.ExchangeUserData:input_type -> storesum.v1.UserData
+	3,  // 27: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
+	23, // 28: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
+	3,  // 29: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
+	24, // 30: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
+	2,  // 31: storesum.v1.Peer.CallRepair:output_type -> storesum.v1.RepairReport
+	22, // 32: storesum.v1.Peer.ExchangeUserData:output_type -> storesum.v1.UserData
+	27, // [27:33] is the sub-list for method output_type
+	21, // [21:27] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -39,6 +39,9 @@ type Controller struct {
 	Logger *slog.Logger
 
 	blockedCount atomic.Int64
+	// stalledCounts is planner.stalledCounts under placementNumber. The goroutine of Run owns both.
+	stalledCounts   map[chain.ShardCode]int
+	placementNumber uint64
 }
 
 // CountBlockedShards returns the number of shards that have a failed replica, and no node to replace it.
@@ -54,8 +57,8 @@ func (c *Controller) Run(ctx context.Context) {
 		}
 		blocked := c.runStep(ctx)
 		if previous := c.blockedCount.Swap(int64(len(blocked))); previous == 0 && len(blocked) > 0 {
-			c.Logger.Error("no aggregator can replace a failed one; start a spare with free space in its zone",
-				"shards", blocked)
+			c.Logger.Error("no aggregator can replace a failed one; start a spare with free space in its zone, "+
+				"or remove the failed one with --lost if writes wait for it", "shards", blocked)
 		}
 		interval = checkInterval
 		if len(blocked) > 0 {
@@ -71,7 +74,10 @@ func (c *Controller) runStep(ctx context.Context) (blockedShards []chain.ShardCo
 	if len(shards) == 0 || status.Snapshot == nil || !status.HasQuorum {
 		return nil
 	}
-	p := planner{catalog: catalog, storeBytes: c.Node.MeasureStoreBytes()}
+	if c.stalledCounts == nil || c.placementNumber != catalog.Placement.Number {
+		c.stalledCounts, c.placementNumber = map[chain.ShardCode]int{}, catalog.Placement.Number
+	}
+	p := planner{catalog: catalog, storeBytes: c.Node.MeasureStoreBytes(), stalledCounts: c.stalledCounts}
 	p.reports = c.fetchReports(ctx, catalog, shards, silences)
 	p.planStep(shards)
 	if len(p.changedShards) == 0 {

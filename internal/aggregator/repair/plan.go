@@ -18,6 +18,9 @@ const (
 	targetTimeout = time.Minute
 	// spaceFactor leaves a target room for compactions and for rebuilds of its sums.
 	spaceFactor = 2
+	// maxStalledChecks is how many checks in a row a shard has no quorum before its repair is cancelled. One alone could
+	// be due to load, and a cancelled copy starts again.
+	maxStalledChecks = 5
 )
 
 // planner computes one step from the reports of one placement. It does no I/O.
@@ -27,10 +30,12 @@ type planner struct {
 	reports map[string]*wire.RepairReport
 	// storeBytes estimates the disk space of one store, with its sums.
 	storeBytes uint64
+	// stalledCounts has, by shard, the consecutive checks that isStalled has held for. planStep updates it.
+	stalledCounts map[chain.ShardCode]int
 
 	// next is the placement after the step, but for its number.
 	next chain.Placement
-	// changedShards lists the shards in which next differs, and blockedShards those for which no node qualifies.
+	// changedShards lists the shards in which next differs, and blockedShards those whose repair cannot start.
 	changedShards, blockedShards []chain.ShardCode
 	storeCounts                  []uint64 // By shard.
 }
@@ -92,7 +97,7 @@ func (p *planner) startMove(code chain.ShardCode) {
 	}
 	for _, failedID := range failedIDs {
 		targetID := p.selectTarget(code, failedID)
-		if targetID == "" {
+		if targetID == "" || p.isAwaited(code, failedID) {
 			continue
 		}
 		shard.Next = replaceID(shard.Replicas, failedID, targetID)
@@ -103,6 +108,23 @@ func (p *planner) startMove(code chain.ShardCode) {
 		return
 	}
 	p.blockedShards = append(p.blockedShards, code)
+}
+
+// isAwaited reports whether a replica of a shard is bound to an in-sync set that has id. That exclusion ends only with
+// id's consent, and a move away from id would stop reads until it has.
+func (p *planner) isAwaited(code chain.ShardCode, id string) bool {
+	hasID := func(e *wire.Exclusion) bool { return e.Shard == code && slices.Contains(e.InSync, id) }
+	return slices.ContainsFunc(p.next.Shards[code].Replicas, func(replicaID string) bool {
+		return slices.ContainsFunc(p.reports[replicaID].GetExclusions(), hasID)
+	})
+}
+
+// isStalled reports whether a majority of a moving shard's replicas responds, and none passes a read barrier. They
+// might serve without the joint quorum, as when a restarted replica and the joining one wait for each other.
+func (p *planner) isStalled(code chain.ShardCode) bool {
+	replicas := p.next.Shards[code].Replicas
+	return p.hasMajority(replicas, func(report *wire.RepairReport) bool { return report != nil }) &&
+		!slices.ContainsFunc(replicas, func(id string) bool { return matchCaughtUp(code)(p.reports[id]) })
 }
 
 // replaceID returns ids without removedID and with addedID, ascending.
@@ -120,14 +142,20 @@ func (p *planner) advanceMove(code chain.ShardCode) {
 	isRepair := p.catalog.Placement.IsRepairing(code)
 	failedIDs := p.listFailed(shard, shard.Next)
 	mayCatchUp := func(id string) bool {
-		isSilentTarget := !slices.Contains(shard.Replicas, id) && p.isSilent(shard, id, targetTimeout)
-		return !slices.Contains(failedIDs, id) && !isSilentTarget
+		cannotWrite := p.reports[id] != nil && p.reports[id].AvailableBytes == 0
+		isFailedTarget := !slices.Contains(shard.Replicas, id) && (cannotWrite || p.isSilent(shard, id, targetTimeout))
+		return !slices.Contains(failedIDs, id) && !isFailedTarget
 	}
+	p.stalledCounts[code]++
+	if !p.isStalled(code) {
+		delete(p.stalledCounts, code)
+	}
+	cannotFinish := !shard.CanFinishMove(mayCatchUp) || p.stalledCounts[code] >= maxStalledChecks
 	switch {
 	case (isRepair || shard.IsMerge) && p.canFinishGroup(shard):
 		p.setShard(code, chain.Shard{Replicas: shard.Next})
 	case shard.IsMerge:
-	case isRepair && !shard.CanFinishMove(mayCatchUp), !isRepair && len(failedIDs) > 0:
+	case isRepair && cannotFinish, !isRepair && len(failedIDs) > 0:
 		p.setShard(code, chain.Shard{Replicas: shard.Replicas})
 	}
 }

@@ -14,6 +14,7 @@ import (
 // while it moves. zones has a digit for each node from a on. The nodes in silent have not answered for an hour.
 func newPlanner(zones, shards, silent string) *planner {
 	p := &planner{catalog: &chain.Catalog{}, reports: map[string]*wire.RepairReport{}, storeBytes: 100}
+	p.stalledCounts = map[chain.ShardCode]int{}
 	var codes []chain.ShardCode
 	for code, text := range strings.Fields(shards) {
 		replicas, next, _ := strings.Cut(text, ">")

@@ -18,6 +18,8 @@ type peer struct {
 	repliedAt       time.Duration
 	hasEverReplied  bool
 	responsiveUntil time.Duration
+	// mismatchedAt is when the peer last sent a message under another digest, as one that cannot save the catalog does.
+	mismatchedAt time.Duration
 	// promptProbeSentAt is when the last probe was sent that the peer answered within stallTimeout.
 	promptProbeSentAt time.Duration
 	// avoidedUntil is when fetches stop preferring other sources, after one has given up on the peer.
@@ -57,7 +59,7 @@ func (n *Node) loadPeers() {
 		p := &peer{id: aggregator.ID, repliedAt: now, responsiveUntil: now + responseTimeout}
 		if previous := n.getPeer(p.id); previous != nil {
 			p.repliedAt, p.hasEverReplied = previous.repliedAt, previous.hasEverReplied
-			p.probes = previous.probes
+			p.probes, p.mismatchedAt = previous.probes, previous.mismatchedAt
 		}
 		if p.id != n.ID {
 			peers = append(peers, p)
@@ -93,7 +95,10 @@ func (n *Node) HandleDisconnect(nodeID string) {
 // as those of a quorum, with their revocations and stores. The node still answers that peer, which keeps its quorum.
 func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 	p := n.getPeer(nodeID)
-	if p == nil || message.CatalogDigest != n.catalogDigest {
+	if p == nil {
+		return
+	} else if message.CatalogDigest != n.catalogDigest {
+		p.mismatchedAt = n.GetTime()
 		return
 	}
 	p.stallDeadline = 0

@@ -48,13 +48,23 @@ func (n *Node) HasServedShard() bool {
 
 func (sh *shard) isRecovering() bool { return sh.self.unreadyCount > 0 || sh.selectExcluders() != 0 }
 
-// ListSilences returns, by id, the time since the last reply of each peer that is not responsive. A
-// peer that has never replied counts from this node's start.
+// ListBoundExclusions returns the exclusions that restrict this node's votes.
+func (n *Node) ListBoundExclusions() (exclusions []*wire.Exclusion) {
+	for _, sh := range n.heldShards {
+		if local := sh.GetLocal(); local.IsBound() {
+			exclusions = append(exclusions, sh.encodeExclusion(local))
+		}
+	}
+	return exclusions
+}
+
+// ListSilences returns, by id, the time since the last reply of each peer that is not responsive, or since its last
+// message under another placement. A peer that has sent neither counts from this node's start.
 func (n *Node) ListSilences() map[string]time.Duration {
 	silences := map[string]time.Duration{}
 	for _, p := range n.peers {
 		if !n.IsPeerResponsive(p.id) {
-			silences[p.id] = n.GetTime() - p.repliedAt
+			silences[p.id] = n.GetTime() - max(p.repliedAt, p.mismatchedAt)
 		}
 	}
 	return silences

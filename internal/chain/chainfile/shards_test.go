@@ -52,3 +52,12 @@ func TestChainGrowsFromThreeAggregatorsTo48(t *testing.T) {
 		}
 	}
 }
+
+// A node that has never run would become a member of the register, and block the edit that writes its bundle.
+func TestNewShardsAreOnlyOnNodesThatHoldShards(t *testing.T) {
+	first := compileSized(t, nil, 2, 1, 0)
+	grown := compileSized(t, first, 12, 3, 0)
+	if len(grown.Placement.Shards) == len(first.Placement.Shards) || grown.HoldsShards("n1") || grown.HoldsShards("n2") {
+		t.Errorf("the shards are %v, expected new ones on n0 alone", grown.Placement.Shards)
+	}
+}

@@ -194,7 +194,7 @@ func TestPlacementInvariants(t *testing.T) {
 
 func checkSteps(t *rapid.T, current, target []string) {
 	for range max(len(subtract(current, target)), len(subtract(target, current))) {
-		next := GetNextStep(current, target, nil)
+		next := GetNextStep(current, target, nil, countOneZone)
 		if len(subtract(current, next)) > 1 || len(subtract(next, current)) > 1 {
 			t.Fatalf("the step from %v to %v changes several replicas", current, next)
 		}
@@ -206,8 +206,32 @@ func checkSteps(t *rapid.T, current, target []string) {
 }
 
 func TestGetNextStepRemovesLostReplicaFirst(t *testing.T) {
-	next := GetNextStep([]string{"a", "b", "c"}, []string{"d", "e", "f"}, []string{"c"})
+	next := GetNextStep([]string{"a", "b", "c"}, []string{"d", "e", "f"}, []string{"c"}, countOneZone)
 	if !slices.Equal(next, []string{"a", "b", "d"}) {
 		t.Errorf("next = %v, expected [a b d]", next)
+	}
+}
+
+func countOneZone(ids []string) int { return len(ids) }
+
+// The second letter of each id is its zone.
+func TestNoStepGivesAZoneASecondReplica(t *testing.T) {
+	countLargestZone := func(ids []string) (largest int) {
+		counts := map[byte]int{}
+		for _, id := range ids {
+			counts[id[1]]++
+			largest = max(largest, counts[id[1]])
+		}
+		return largest
+	}
+	current, target := []string{"ax", "by", "cz"}, []string{"dz", "ex", "fy"}
+	for range len(target) {
+		current = GetNextStep(current, target, nil, countLargestZone)
+		if countLargestZone(current) > 1 {
+			t.Fatalf("the step %v has two replicas in one zone", current)
+		}
+	}
+	if !slices.Equal(current, target) {
+		t.Errorf("the last step is %v, expected %v", current, target)
 	}
 }

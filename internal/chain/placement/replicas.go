@@ -23,20 +23,31 @@ func Rebalance(shards []Shard, nodes []Node, replicationFactor int) {
 	assignReplicas(shards, nodes, replicationFactor, func(*Shard) bool { return true })
 }
 
-// GetNextStep returns current with at most one replica added and one removed, toward target. It removes the
-// replicas in removeFirst before any other.
-func GetNextStep(current, target, removeFirst []string) []string {
-	next := slices.Clone(current)
+// GetNextStep returns current with at most one replica added and one removed, toward target. It removes the replicas in
+// removeFirst before any other, and then keeps countLargestZone lowest, so that no site gains a majority on the way.
+func GetNextStep(current, target, removeFirst []string, countLargestZone func(ids []string) int) (best []string) {
 	added, removed := subtract(target, current), subtract(current, target)
-	if len(removed) > 0 {
-		index := max(0, slices.IndexFunc(removed, func(id string) bool { return slices.Contains(removeFirst, id) }))
-		next = subtract(next, removed[index:index+1])
+	if urgent := subtract(removed, subtract(removed, removeFirst)); len(urgent) > 0 {
+		removed = urgent
 	}
-	if len(added) > 0 {
-		next = append(next, added[0])
+	for _, removedIDs := range listChoices(removed) {
+		for _, addedIDs := range listChoices(added) {
+			next := append(subtract(current, removedIDs), addedIDs...)
+			if best == nil || countLargestZone(next) < countLargestZone(best) {
+				best = next
+			}
+		}
 	}
-	slices.Sort(next)
-	return next
+	slices.Sort(best)
+	return best
+}
+
+// listChoices returns each of ids alone, or one empty list if there is none.
+func listChoices(ids []string) [][]string {
+	if len(ids) == 0 {
+		return [][]string{nil}
+	}
+	return slices.Collect(slices.Chunk(ids, 1))
 }
 
 func subtract(ids, excluded []string) []string {

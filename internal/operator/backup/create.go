@@ -180,8 +180,9 @@ func writeBackup(
 		result.Stores[store] = StoreState{summary.GetVersion(), summary.GetDigest(), f.conflicts[store]}
 		expectedVersion := f.chainVersions[store]
 		isLost := expectedVersion < previousState.Version || f.copier.isSuperseded(store)
-		hasRevocations := previous.Catalog != nil && len(f.catalog.RevokedSerials) > len(previous.Catalog.RevokedSerials)
-		if err := f.stagePromise(store, isLost, hasRevocations); err != nil {
+		entry := &f.catalog.Stores[store]
+		isNewlyRetired := previous.Catalog != nil && entry.IsRetired() && !previous.isRetired(entry)
+		if err := f.stagePromise(store, isLost, isNewlyRetired); err != nil {
 			return nil, err
 		}
 		if isLost {

@@ -124,13 +124,13 @@ func (f *fetcher) passBarrier(ctx context.Context, id string, shard chain.ShardC
 // stagePromise saves the epoch that keeps store unavailable after a restore from this backup, even if it is retired by
 // then. The previous backup's promise belongs to its state, so it ends when the chain's state replaces that.
 //
-// A restore takes the state of a revoked store for final, which a lost one from before a revocation is not.
-func (f *fetcher) stagePromise(store chain.StoreCode, isLost, hasRevocations bool) error {
+// A restore takes the state of a retired store for final, which a lost one from before the retirement is not.
+func (f *fetcher) stagePromise(store chain.StoreCode, isLost, isNewlyRetired bool) error {
 	record, epoch := f.db.GetRecord(store), f.restoredEpochs[store]
 	if isLost || f.chainVersions[store] == 0 {
 		epoch = max(epoch, record.Promise.Epoch)
 	}
-	if isLost && hasRevocations {
+	if isLost && isNewlyRetired {
 		epoch = max(epoch, record.Summary.GetEpoch()+crdt.RestoreMargin)
 	}
 	if epoch == record.Promise.Epoch {

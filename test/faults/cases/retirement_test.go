@@ -63,3 +63,17 @@ func TestApplyMarksARemovedStoreThatHasSales(t *testing.T) {
 		t.Error("the removed store has sales, and no has_history")
 	}
 }
+
+func TestRevocationOfAnotherNodeLeavesALostRetiredStoreAvailable(t *testing.T) {
+	f, retired := startTradingStore(t, getTime(1, 7))
+	backups := newBackupDirectory(f)
+	retired.Kill()
+	f.runClusterCommand("revoke", "--store", retired.ID)
+	backups.createBackup()
+	f.applyStoreAddition(formatDate(60))
+	f.runClusterCommand("revoke", "--store", "S9")
+	f.startOnEmptyDisks()
+	backups.requireCommandFailure("newer state of store S0", backups.buildBackupArguments()...)
+	backups.restoreAggregators(f.Aggregators...)
+	retired.requireDaySales(0)
+}
