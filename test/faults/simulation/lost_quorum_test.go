@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+const fallenVersionPattern = `store 0: [abc] answered \{Epoch:\d+ Version:1\} after \{Epoch:\d+ Version:2\} was acked`
+
+// skipDurabilityChecks leaves the checks of answers, for a fault that removes a majority's copies by itself.
+func (w *world) skipDurabilityChecks() { w.hasSkippedMove = [2]bool{true, true} }
+
+// See journal/bugs/versions-fall-after-majority-loss.md.
+func TestVersionsDoNotFallAfterAMajorityLosesItsDisks(t *testing.T) {
+	if knownbug.ExpectFailure(t, fallenVersionPattern) {
+		return
+	}
+	w := newScriptedWorld(getCatalogs()[3])
+	w.runScript("kill c; release g0; wait 1s")
+	w.requireDescription(t, "g0: version 2, acked 2")
+	w.skipDurabilityChecks()
+	w.runScript("kill g0; wipe a b; start a b c; wait 20s")
+	w.requireDescription(t)
+}
+
+// See journal/bugs/replaced-nodes-answer-old-versions.md.
+func TestImagesThatPredateTheirReplacementsAnswerNoOldVersion(t *testing.T) {
+	if knownbug.ExpectFailure(t, fallenVersionPattern) {
+		return
+	}
+	original, catalog := []string{"a", "b", "c"}, getCatalogs()[5].Clone()
+	spares := catalog.Aggregators[3:5]
+	catalog.Aggregators = slices.Clip(catalog.Aggregators[:3])
+	catalog.Placement.Shards = []chain.Shard{{Replicas: original}, {Replicas: original}}
+	w := newScriptedWorld(catalog)
+	w.runScript("backup a b c")
+
+	w.setShard(0, catalog.Placement.Shards[0])
+	w.catalog.Aggregators = append(w.catalog.Aggregators, spares...)
+	for _, spare := range spares {
+		w.aggregators = append(w.aggregators, newAggregator(w, spare.ID))
+	}
+	w.moveShard(0, []string{"b", "c", "d"})
+	w.moveShard(0, []string{"c", "d", "e"})
+	w.runScript("connect g0 c; release g0; wait 5s")
+	w.requireDescription(t, "g0: version 2, acked 2", "d: holds 2, answers 2", "e: holds 2, answers 2")
+
+	w.runScript("kill g0; cut operator a b c; cut d a b c; cut e a b c; wait 1s; restore a b c; start a b c; wait 20s")
+	w.requireDescription(t)
+}
+
+// See journal/bugs/restart-on-full-disks-stops-reads.md.
+func TestReadsContinueAfterARestartOnFullDisks(t *testing.T) {
+	if knownbug.ExpectFailure(t, `expected "c: holds 2, answers 1" in:\n(?s:.*)b: holds 1, not ready, answers nothing`) {
+		return
+	}
+	w := newScriptedWorld(getCatalogs()[3])
+	fullIDs := []string{"a", "b"}
+	for _, id := range fullIDs {
+		w.getAggregator(id).disk.fullUntil = time.Hour
+	}
+	w.runScript("connect g0 c; release g0; wait 8s")
+	w.requireDescription(t, "g0: version 2, acked 1", "c: holds 2, answers 1")
+	for _, id := range fullIDs {
+		w.runScript("kill " + id + "; start " + id)
+		w.getAggregator(id).disk.fullUntil = time.Hour // A start in the simulation frees the disk.
+		w.runScript("wait 5s")
+	}
+	w.runScript("wait 30s")
+	w.requireDescription(t, "c: holds 2, answers 1")
+}
