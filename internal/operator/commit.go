@@ -121,6 +121,9 @@ func (o *Operator) buildProposal(ctx context.Context, current *record, edit cata
 	}
 	proposed.Catalog = current.Catalog
 	if proposed.Snapshot != current.Snapshot {
+		if err := proposed.Snapshot.CheckSize(); err != nil {
+			return nil, fmt.Errorf("the edit is too large: %w", err)
+		}
 		proposed.Catalog, err = proposed.Snapshot.BuildCatalog()
 	}
 	return proposed, err
@@ -189,6 +192,9 @@ func (c *cluster) forceSnapshot(
 }
 
 func (o *Operator) saveProposal(committed *proposal, installedIDs []string) error {
+	if o.directory.Snapshot == nil && committed.Snapshot != nil {
+		o.printLine("the catalog is now signed, which 0.4.0 cannot read: upgrade each machine that runs storesum backup")
+	}
 	if err := o.directory.SaveCache(committed.Content); err != nil {
 		return fmt.Errorf("revision %d is committed, but not saved; rerun the command: %w", committed.Catalog.Revision, err)
 	}

@@ -9,7 +9,7 @@ import (
 
 const (
 	requestTimeout = 5 * time.Second
-	// installTimeout is how long a request waits for the nodes beyond the majority to install or be excluded.
+	// installTimeout is how long a change waits for the nodes beyond the majority to install or be excluded.
 	installTimeout = 2 * time.Second
 )
 
@@ -50,6 +50,7 @@ func (n *Node[V]) finishRequests() { n.requests = slices.DeleteFunc(n.requests, 
 //
 // Invariant K4: an acknowledged value is installed on a majority of the members. So a node that hears from a majority
 // learns of it, without a round. The wait for the other responsive nodes only makes the edit take effect everywhere.
+// A read does not wait for them: one with a full disk responds, and never installs the value.
 // A change also waits until the members that have fallen silent meanwhile are excluded: its caller may
 // restart a node next, which would otherwise have no vote until they return.
 func (n *Node[V]) finishRequest(r *request[V]) bool {
@@ -59,7 +60,7 @@ func (n *Node[V]) finishRequest(r *request[V]) bool {
 	case r.isCommitted && n.isMajority(memberCount) && n.hasOutgoingMajority(r, installedIDs):
 		r.deadline = min(r.deadline, now+installTimeout)
 		_, needsExclusion := n.planExclusion()
-		if (isAwaited || r.isChange() && needsExclusion) && now < r.deadline {
+		if r.isChange() && (isAwaited || needsExclusion) && now < r.deadline {
 			return false
 		}
 		r.done(installedIDs, nil)

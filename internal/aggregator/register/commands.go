@@ -101,7 +101,7 @@ func (r *Register) buildSuccessor(current *Value, update *signed.Update) (*Value
 	}
 	next, err := newSignedValue(snapshot, nil)
 	if err == nil {
-		err = current.checkEdit(next)
+		err = cmp.Or(current.checkEdit(next), snapshot.CheckSize())
 	}
 	return r.continueExclusions(next, err)
 }

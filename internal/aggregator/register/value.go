@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -148,7 +149,7 @@ func (v *Value) keepLaterPlacement(next *Value) (*Value, error) {
 // usedRevision.
 func (v *Value) buildAdoption(joined *signed.Snapshot, usedRevision uint64) (*Value, error) {
 	catalog, err := joined.BuildCatalog()
-	if err != nil {
+	if err := cmp.Or(err, joined.CheckSize()); err != nil {
 		return nil, err
 	}
 	previous := v.Catalog.Placement

@@ -68,6 +68,10 @@ func DecodeUpdate(data []byte) (*Update, error) {
 	return update, nil
 }
 
+// CheckSize refuses a snapshot that DecodeUpdate could not read whole, and so no node can save. An update can be within
+// the limits while its result is not.
+func (s *Snapshot) CheckSize() error { return chain.CheckDecodingLimits(s.BuildUpdate(nil).Encode()) }
+
 // BuildUpdate returns the objects of s that base lacks. It is whole if base is nil or s does not contain its head.
 func (s *Snapshot) BuildUpdate(base *Snapshot) *Update {
 	if !s.Contains(base.HeadHash()) {
