@@ -75,7 +75,7 @@ func init() {
 
 func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 	footprint.LimitRuntime()
-	storeBundle, err := bundle.Load(options.bundleDirectory)
+	storeBundle, err := bundle.LoadForNode(options.bundleDirectory, options.dataDirectory)
 	if err != nil {
 		return err
 	}

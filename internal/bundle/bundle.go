@@ -64,16 +64,19 @@ type Bundle struct {
 }
 
 // Load reads and checks the bundle in directory.
-func Load(directory string) (*Bundle, error) {
+func Load(directory string) (*Bundle, error) { return LoadForNode(directory, "") }
+
+// LoadForNode is Load for a node, whose dataDirectory has two more copies of the catalog.
+func LoadForNode(directory, dataDirectory string) (*Bundle, error) {
 	bundle := &Bundle{sessions: tls.NewLRUClientSessionCache(0)}
-	if err := bundle.loadFiles(directory); err != nil {
+	if err := bundle.loadFiles(directory, dataDirectory); err != nil {
 		return nil, fmt.Errorf("load bundle %s (expected aggregators/ID or stores/ID from storesum init, "+
 			"or the --bundle of storesum enrol): %w", directory, err)
 	}
 	return bundle, nil
 }
 
-func (b *Bundle) loadFiles(directory string) (err error) {
+func (b *Bundle) loadFiles(directory, dataDirectory string) (err error) {
 	b.directory = directory
 	b.roots, err = ReadRoots(filepath.Join(directory, AuthorityFile))
 	if err != nil {
@@ -83,7 +86,7 @@ func (b *Bundle) loadFiles(directory string) (err error) {
 	if err != nil {
 		return err
 	}
-	b.Content, err = catalogfile.ReadContent(filepath.Join(directory, catalogfile.FileName))
+	b.Content, err = b.readCatalog(dataDirectory)
 	if err != nil {
 		return err
 	}

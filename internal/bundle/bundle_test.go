@@ -61,6 +61,7 @@ func applyEdit(t *testing.T, text, outputDirectory string) {
 	requireNoError(t, err)
 	requireNoError(t, directory.SaveCache(catalogfile.Content{Catalog: catalog, Snapshot: snapshot}))
 	requireNoError(t, directory.WriteBundles(ListNodes(catalog)))
+	requireNoError(t, directory.MarkApplied())
 }
 
 func createChain(t testing.TB) (outputDirectory string) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/storesum/storesum/internal/chain"
@@ -15,8 +14,8 @@ import (
 	"github.com/storesum/storesum/internal/vfs"
 )
 
-// appliedCatalogFile, in the output directory, is the catalog as of the directory's last use of a chain file. It exists
-// only while the cached catalog is a later one.
+// appliedCatalogFile, in the output directory, is the catalog as of the directory's last use of a chain file. An
+// operator may replace the cached catalog by hand, so that one does not tell what the chain file's author has seen.
 const appliedCatalogFile = "applied-catalog.json"
 
 // GetSigner returns the root key.
@@ -31,10 +30,10 @@ func (d *Directory) GetRootKey() *ecdsa.PublicKey {
 // passes only one that the cluster has committed, or that recovers it.
 func (d *Directory) SaveCache(content catalogfile.Content) error {
 	isChanged := content.Snapshot != d.Snapshot || content.Snapshot == nil && !content.Catalog.Equal(d.Catalog)
-	if appliedPath := filepath.Join(d.path, appliedCatalogFile); isChanged && isMissing(appliedPath) {
-		data, err := d.Encode()
+	if isChanged && isMissing(filepath.Join(d.path, appliedCatalogFile)) {
+		applied, err := d.ReadApplied()
 		if err == nil {
-			err = vfs.ReplaceFile(appliedPath, data)
+			err = d.saveApplied(applied)
 		}
 		if err != nil {
 			return err
@@ -53,17 +52,29 @@ func (d *Directory) SaveCache(content catalogfile.Content) error {
 // ReadApplied returns the Content as of the last MarkApplied, or of Init.
 func (d *Directory) ReadApplied() (catalogfile.Content, error) {
 	content, err := catalogfile.ReadContent(filepath.Join(d.path, appliedCatalogFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return d.Content, nil
-	} else if err != nil {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		// 0.5.0 deleted the file while it equalled the cached catalog, whose second copy no operator replaces.
+		content, err = catalogfile.ReadContent(filepath.Join(d.path, catalogfile.BackupFileName))
+	case err != nil:
 		return content, fmt.Errorf("%w; delete it, and check the next edit with --dry-run", err)
+	}
+	if err != nil || d.Snapshot != nil && content.Snapshot.HeadHash() == d.Snapshot.HeadHash() &&
+		content.Snapshot.IsComplete() == d.Snapshot.IsComplete() {
+		return d.Content, nil
 	}
 	return content, nil
 }
 
 // MarkApplied records that the operator's chain file and the bundles match the directory's Content.
-func (d *Directory) MarkApplied() error {
-	return os.RemoveAll(filepath.Join(d.path, appliedCatalogFile))
+func (d *Directory) MarkApplied() error { return d.saveApplied(d.Content) }
+
+func (d *Directory) saveApplied(content catalogfile.Content) error {
+	data, err := content.Encode()
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(filepath.Join(d.path, appliedCatalogFile), data)
 }
 
 // AddCertificates appends to catalog.Certificates those that only this copy of the directory knows.

@@ -112,6 +112,9 @@ func (d *Directory) createChain(catalog *chain.Catalog) (err error) {
 	if err := d.Save(d.path); err != nil {
 		return err
 	}
+	if err := d.MarkApplied(); err != nil {
+		return err
+	}
 	if err := d.loadSecrets(); err != nil {
 		return err
 	}

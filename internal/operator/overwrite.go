@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -83,6 +84,10 @@ func listFileValues(catalog *chain.Catalog) fileValues {
 		if !aggregator.Leaving {
 			values.addFields("aggregator "+aggregator.ID, aggregator)
 		}
+	}
+	for _, zone := range catalog.TimeZones { // The rules come from the command's time zone database.
+		values["database rules of time zone "+zone.Name] = fmt.Sprintf("checksum %08x",
+			crc32.ChecksumIEEE([]byte(formatValue(zone.Offsets))))
 	}
 	values["replace_after"] = catalog.FormatReplaceAfter()
 	settings := *catalog

@@ -23,8 +23,11 @@ import (
 // FileName is the name of the catalog in a bundle, an output directory and a data directory.
 const FileName = "catalog.json"
 
-// catalogBackupFile is a second copy. A damaged catalog cannot be rebuilt offline, and stored cells depend on it.
-const catalogBackupFile = "catalog.backup.json"
+// BackupFileName is a second copy. A damaged catalog cannot be rebuilt offline, and stored cells depend on it.
+const BackupFileName = "catalog.backup.json"
+
+// ErrDamaged is the error of a file whose checksum does not match.
+var ErrDamaged = errors.New("is damaged or was edited: checksum mismatch")
 
 // Content is what a catalog file holds.
 type Content struct {
@@ -88,7 +91,7 @@ func (c Content) Save(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	for _, name := range []string{FileName, catalogBackupFile} {
+	for _, name := range []string{FileName, BackupFileName} {
 		if err := vfs.ReplaceFile(filepath.Join(directory, name), data); err != nil {
 			return fmt.Errorf("save catalog: %w", err)
 		}
@@ -98,7 +101,7 @@ func (c Content) Save(directory string) error {
 
 // ReadSaved returns the zero Content if directory has no catalog. isIntact reports that both copies are equal.
 func ReadSaved(directory string) (content Content, isIntact bool, err error) {
-	primaryPath, backupPath := filepath.Join(directory, FileName), filepath.Join(directory, catalogBackupFile)
+	primaryPath, backupPath := filepath.Join(directory, FileName), filepath.Join(directory, BackupFileName)
 	content, primaryData, primaryErr := readFile(primaryPath)
 	if primaryErr == nil {
 		backupData, _ := os.ReadFile(backupPath) // An unreadable copy differs.
@@ -153,7 +156,7 @@ func readEnvelope(path string) (envelope fileEnvelope, data []byte, err error) {
 	data, err = os.ReadFile(path)
 	if err == nil && (json.Unmarshal(data, &envelope, lenientSyntax) != nil ||
 		crc32.Checksum(envelope.Catalog, encoding.CRCTable) != envelope.Checksum) {
-		err = fmt.Errorf("%s is damaged or was edited: checksum mismatch", path)
+		err = fmt.Errorf("%s %w", path, ErrDamaged)
 	}
 	return envelope, data, err
 }
