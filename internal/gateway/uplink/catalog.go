@@ -85,6 +85,19 @@ func (c *Client) listReplicaIDs() []string {
 	return c.replicaIDs
 }
 
+// listBundleAggregators returns the other addresses in a bundle that the gateway's catalog does not descend from. After
+// a restore, only they may reach the aggregators that need the gateway's branch for a merge.
+func (c *Client) listBundleAggregators() []chain.Aggregator {
+	bundled := c.config.Bundle.Content
+	if bundled.Snapshot == nil || c.config.Snapshot.Contains(bundled.Snapshot.HeadHash()) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(bundled.Catalog.Aggregators), func(aggregator chain.Aggregator) bool {
+		known := c.config.Catalog.GetAggregator(aggregator.ID)
+		return known != nil && known.SyncAddress == aggregator.SyncAddress
+	})
+}
+
 // handBack is the upload of the gateway's snapshot on one connection.
 type handBack struct {
 	upload *transport.Outgoing

@@ -274,5 +274,8 @@ func (c *Client) listAggregators(includeOthers bool) []chain.Aggregator {
 			aggregators = append(aggregators, aggregator)
 		}
 	}
+	if includeOthers {
+		aggregators = append(aggregators, c.listBundleAggregators()...)
+	}
 	return aggregators
 }
