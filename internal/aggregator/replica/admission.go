@@ -69,7 +69,7 @@ func (n *Node) selectQueue(r *request) *pushQueue {
 	if heldThrough > 0 && advanceSeconds > int64(maxLiveAdvance.Seconds()) {
 		return &n.pushQueues[wire.PriorityBacklog]
 	}
-	return &n.pushQueues[getPriority(r.size)]
+	return &n.pushQueues[n.getPriority(r.size)]
 }
 
 // queuePush makes r wait for the window. If the queue is full it refuses r, which loses nothing: the gateway keeps its

@@ -88,7 +88,7 @@ func (n *Node) fenceGateway(r *request, writtenEpoch uint64, message string) {
 // A peer may therefore hold a state that this node fails to write. That is safe, since the gateway fsynced the version
 // before it sent it, and never gives it another content.
 func (n *Node) writePush(s *store, r *request) {
-	delta, priority := r.message.GetPush(), getPriority(r.size)
+	delta, priority := r.message.GetPush(), n.getPriority(r.size)
 	responsive := n.selectResponsive(s.shard) // The others fetch the state when they return.
 	for _, m := range s.shard.members {
 		if m.peer != nil && responsive.Has(m.index) {

@@ -193,7 +193,7 @@ func (n *Node) serveFetch(p *peer, fetch *wire.Fetch) {
 	if s != nil && fetch.Manifest == nil {
 		if deltas, size := s.listRecentDeltas(fetch); len(deltas) > 0 {
 			for _, delta := range deltas {
-				n.sendRepair(p, getPriority(size), delta) // One priority keeps them in order.
+				n.sendRepair(p, n.getPriority(size), delta) // One priority keeps them in order.
 			}
 			return
 		}
@@ -202,7 +202,7 @@ func (n *Node) serveFetch(p *peer, fetch *wire.Fetch) {
 		if err != nil {
 			n.Logger.Error("cannot read a repair", "store", n.catalog.Stores[fetch.Store].ID, "peer", p.id, "error", err)
 		} else if delta.GetSummary() != nil {
-			n.sendRepair(p, getPriority(getDeltaSize(delta)), delta)
+			n.sendRepair(p, n.getPriority(getDeltaSize(delta)), delta)
 		}
 	})
 }

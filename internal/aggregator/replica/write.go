@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxLiveBytes is the size of the largest delta in wire.PriorityLive: about two hours of 500 categories.
-	maxLiveBytes = 12 << 10
+	// maxLiveBytes is the size of the largest delta in wire.PriorityLive: about two hours of liveCategoryCount categories.
+	maxLiveBytes      = 12 << 10
+	liveCategoryCount = 500
 	// Deltas that peers forward past these bounds are dropped, and anti-entropy fetches their content.
 	maxForwardedBytes = 64 << 20
 	maxQueuedDeltas   = 8
@@ -32,8 +33,9 @@ func getDeltaSize(delta *wire.Delta) int {
 	return size
 }
 
-func getPriority(size int) wire.Priority {
-	if size > maxLiveBytes {
+// getPriority scales maxLiveBytes with the catalog, so that an hour of every category is always live.
+func (n *Node) getPriority(size int) wire.Priority {
+	if size > maxLiveBytes && size > len(n.catalog.Products)*maxLiveBytes/liveCategoryCount {
 		return wire.PriorityBacklog
 	}
 	return wire.PriorityLive
@@ -108,7 +110,7 @@ func (n *Node) startQueuedWrite(s *store) {
 			finish(err)
 			continue
 		}
-		n.applyDelta(s, next.delta, getPriority(next.size), finish)
+		n.applyDelta(s, next.delta, n.getPriority(next.size), finish)
 		return
 	}
 }
