@@ -71,7 +71,7 @@ func (c *Coordinator) prepareGroups(
 // buildGroup gives g the cohorts of l. It leaves g unchanged if l is no longer the node's revision.
 func (c *Coordinator) buildGroup(ctx context.Context, l *revisionState, g *replicaGroup, presets sums.Presets) error {
 	cohorts, snapshots := l.ListCohorts(g.shards), c.takeGroupSnapshots(l, g.shards)
-	if reflect.DeepEqual(cohorts, g.cohorts) {
+	if g.Group != nil && reflect.DeepEqual(cohorts, g.cohorts) && g.CanReadDepartments(l.Columns) {
 		g.layout = l.Layout
 		return nil
 	}

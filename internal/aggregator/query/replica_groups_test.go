@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/chainfile"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestGroupsAreBuiltDuringContinuousPublications(t *testing.T) {
@@ -27,19 +29,24 @@ func TestGroupsAreBuiltDuringContinuousPublications(t *testing.T) {
 
 // addStoreAndCategory edits the chain file, so the folded products gain the category too.
 func (g *generator) addStoreAndCategory() {
-	old, code := g.catalog, len(g.stores)
+	code := len(g.stores)
 	g.file.Stores = append(g.file.Stores, chainfile.FileStore{
 		ID: fmt.Sprint("S", code), Region: "east", TimeZone: pick(g, "America/Chicago", "Europe/Berlin"),
 		Attributes: map[string]string{"format": "large"},
 	})
 	g.file.Categories = append(g.file.Categories, chainfile.FileCategory{ID: fmt.Sprint("new", code), Department: "d1"})
+	g.stores = append(g.stores, storeState{})
+	g.installFile()
+}
+
+func (g *generator) installFile() {
+	old := g.catalog
 	next := compileFile(g.t, g.file, old)
 	next.Placement = old.Placement
 	for index := range next.Stores {
 		next.Stores[index].Shard = old.Stores[index%len(old.Stores)].Shard
 	}
 	g.db.SetCatalog(next)
-	g.stores = append(g.stores, storeState{})
 	g.changeCatalog(func(c *chain.Catalog) { *c = *next })
 }
 
@@ -67,5 +74,65 @@ func TestGroupsOutliveNewStoresAndCategories(t *testing.T) {
 				assertEqual(t, group.IsOutdated(), false)
 			}
 		})
+	}
+}
+
+// moveCategories gives a third of the categories another department.
+func (g *generator) moveCategories() {
+	for index := range g.file.Categories {
+		if g.IntN(3) == 0 {
+			g.file.Categories[index].Department = pick(g, g.file.Departments...).ID
+		}
+	}
+	g.installFile()
+}
+
+// The first groups answer across moves of categories, also back to their department, and need no rebuild.
+func TestGroupsOutliveMovedCategories(t *testing.T) {
+	for _, seed := range []uint64{2, 4, 7} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			g := newGeneratorWithNodes(t, seed, 1)
+			g.hasOnlyKnownProducts = true
+			g.publishHistory()
+			g.rebuildSums(0)
+			node := g.nodes[0]
+			group := node.getGroups()[0]
+			for range 4 {
+				g.moveCategories()
+				g.publishChanges(false)
+				for _, groupBy := range [][]string{{"department"}, {"day", "department"}, {"hour", "department"}, {"category"}} {
+					g.checkQuery(g.drawQuery())
+					g.checkQuery(&model.Query{
+						From: (g.last - 6).String(), To: g.last.String(), CompareDays: 7, GroupBy: groupBy, Bounds: true,
+					})
+				}
+				node.advanceGroups()
+				assertEqual(t, group.IsOutdated(), false)
+			}
+			g.prepareGroups(0)
+			assertEqual(t, node.getGroups()[0].Group, group.Group)
+		})
+	}
+}
+
+// Without a group, scans take several times as long until the rebuild ends, so a busy node refuses pages.
+func TestGroupsOutliveAChangeOfAStoresHours(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the group is outdated`) {
+		return
+	}
+	g := newGeneratorWithNodes(t, 2, 1)
+	g.publishHistory()
+	g.rebuildSums(0)
+	g.changeCatalog(func(c *chain.Catalog) {
+		rules := c.Stores[0].Calendar
+		later := rules[len(rules)-1]
+		later.From, later.TimeZone = g.last+30, "Pacific/Honolulu"
+		c.Stores[0].Calendar = append(slices.Clone(rules), later)
+	})
+	g.nodes[0].AdvanceSums()
+	g.nodes[0].advanceGroups()
+	if g.nodes[0].getGroups()[0].IsOutdated() {
+		t.Error("the group is outdated")
 	}
 }

@@ -69,7 +69,7 @@ type cellChange struct {
 type changeLog struct {
 	sequence uint64
 	changes  []cellChange
-	// isIncomplete means that a period was reset, and so changes lacks some, or that earlier ones have other columns.
+	// isIncomplete means that a period was reset, and so changes lacks some, or that columns have changed their numbers.
 	isIncomplete bool
 	next         atomic.Pointer[changeLog]
 }

@@ -95,6 +95,11 @@ func (l *ColumnList) isBefore(end Column) bool {
 	return len(l.columns) == 0 || l.columns[len(l.columns)-1] < end
 }
 
+func (l *ColumnList) hasDepartments() bool {
+	index, _ := slices.BinarySearch(l.columns, firstDepartment)
+	return index < len(l.columns) && l.all.isDepartment(l.columns[index])
+}
+
 // GetIndex returns the index of a column's first lane, or -1 if the list lacks the column.
 func (l *ColumnList) GetIndex(column Column) int {
 	if int(column) >= len(l.indexes) {
@@ -191,13 +196,9 @@ func (l *ColumnList) listTerms(stored *Columns) []columnTerm {
 	}
 	for product := 0; product < len(stored.Products) && stored.Fingerprint != l.all.Fingerprint; product++ {
 		old, current := &stored.Products[product], &l.all.Products[product]
-		omitted := block.MeasureSet(1 << Transactions)
-		if !old.IsFolded {
-			omitted |= 1 << ExcludedSales
-		}
 		for side, columns := range [...]*ProductColumns{current, old} {
 			if index := l.findDepartmentIndex(columns); index >= 0 && old.Department != current.Department {
-				measures := l.measures[columns.Department] &^ omitted
+				measures := l.measures[columns.Department] & old.getDepartmentMeasures()
 				terms = append(terms, columnTerm{old.Own, int32(index), int8(1 - 2*side), true, measures})
 			}
 		}

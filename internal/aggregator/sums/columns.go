@@ -115,11 +115,30 @@ func (c *Columns) canRead(stored *Columns) bool {
 	return true
 }
 
+// keepsNumbers reports whether each column of old has its number in c, and each but the departments its sums.
+func (c *Columns) keepsNumbers(old *Columns) bool {
+	hasSameColumn := func(a, b ProductColumns) bool { return a.Own == b.Own }
+	return c.Fingerprint == old.Fingerprint || c.FirstProduct == old.FirstProduct && c.canRead(old) &&
+		slices.EqualFunc(c.Products[:len(old.Products)], old.Products, hasSameColumn)
+}
+
 // extends reports whether c only appends products to old, so that each column of old keeps its number and its sums.
 func (c *Columns) extends(old *Columns) bool {
-	hasSameColumns := func(a, b ProductColumns) bool { return a.Own == b.Own && a.Department == b.Department }
-	return c.Fingerprint == old.Fingerprint || c.FirstProduct == old.FirstProduct && c.canRead(old) &&
-		slices.EqualFunc(c.Products[:len(old.Products)], old.Products, hasSameColumns)
+	hasSameDepartment := func(a, b ProductColumns) bool { return a.Department == b.Department }
+	return c.Fingerprint == old.Fingerprint ||
+		c.keepsNumbers(old) && slices.EqualFunc(c.Products[:len(old.Products)], old.Products, hasSameDepartment)
+}
+
+func (c *Columns) isDepartment(column Column) bool {
+	return firstDepartment <= column && column < c.FirstProduct
+}
+
+// getDepartmentMeasures returns the measures of a product's column that its department's column includes.
+func (p *ProductColumns) getDepartmentMeasures() block.MeasureSet {
+	if p.IsFolded {
+		return block.AllMeasures &^ (1 << Transactions)
+	}
+	return block.AllMeasures &^ (1<<Transactions | 1<<ExcludedSales)
 }
 
 // row holds one store's or one set's sums, by column. It first collects cells under getCellColumn, with the measures of

@@ -25,6 +25,7 @@ type Cohort struct {
 // offset's positions. A View moves the positions to its own snapshots, so no result depends on where they were.
 //
 // A group outlives new products, which have sums only in its moves, and new stores, which none of its cohorts has.
+// It also outlives a product's move to another department.
 type Group struct {
 	columns *Columns
 	cohorts []groupCohort
@@ -40,6 +41,9 @@ type Group struct {
 	offsets []*offsetSums
 	// isOutdated is set once a move has failed. The group is then of no further use.
 	isOutdated atomic.Bool
+	// hasMovedProducts is set before the first move to a schema in which a product has another department. The
+	// departments' columns of the moves then have no one meaning, so a read sums the columns of their products.
+	hasMovedProducts atomic.Bool
 }
 
 type groupCohort struct {
@@ -110,12 +114,21 @@ type cohortSums struct {
 // IsOutdated reports whether the group must be rebuilt, because a shard has changed in a way that it cannot follow.
 func (g *Group) IsOutdated() bool { return g.isOutdated.Load() }
 
+// CanReadDepartments reports whether every cohort serves the departments of columns. After a product's move, that
+// takes the columns of its products.
+func (g *Group) CanReadDepartments(columns *Columns) bool {
+	lacksProducts := func(c groupCohort) bool { return !c.HasProducts }
+	return !g.hasMovedProducts.Load() && columns.extends(g.columns) || !slices.ContainsFunc(g.cohorts, lacksProducts)
+}
+
 // View holds the sums of a Group in one snapshot of some of its shards. It is safe for concurrent use, and stays valid
 // while other views move the group.
 type View struct {
 	group     *Group
 	snapshots []*Snapshot
 	offsets   []offsetView
+	// hasMovedProducts is that of the group after the view's moves. One read must not see it change.
+	hasMovedProducts bool
 }
 
 type offsetView struct {
@@ -143,6 +156,7 @@ func (g *Group) NewView(snapshots []*Snapshot, offsets []cell.Day) *View {
 		}
 		v.offsets = append(v.offsets, view)
 	}
+	v.hasMovedProducts = g.hasMovedProducts.Load()
 	return v
 }
 

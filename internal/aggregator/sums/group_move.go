@@ -126,6 +126,9 @@ func (f *changeFinder) appendChanges(output *sourceChanges, older, newer positio
 		older.Schema != newer.Schema && !newer.extendsSchema(older.Snapshot, f.sources[0].days) {
 		return errUnknownChanges
 	}
+	if !newer.Schema.Columns.extends(older.Schema.Columns) {
+		f.group.hasMovedProducts.Store(true)
+	}
 	f.output, f.older, f.newer, f.sign = output, older, newer, sign
 	for entry := older.log; entry != newer.log; {
 		entry = entry.next.Load()

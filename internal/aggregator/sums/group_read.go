@@ -17,7 +17,7 @@ func (s *sourceSums) findDays(set CohortSet, days cell.DayRange, columns *Column
 	for cohort := range set.cohorts.IterateStores {
 		c := &s.cohorts[cohort]
 		hasSeries = hasSeries && c.series != nil
-		if !c.hasProducts && !columns.isBefore(Column(len(c.columns.columns))) {
+		if !c.hasProducts && (!columns.isBefore(Column(len(c.columns.columns))) || set.view.sumsProducts(columns)) {
 			return noDays
 		}
 	}
@@ -38,6 +38,11 @@ func (s *sourceSums) findDays(set CohortSet, days cell.DayRange, columns *Column
 		}
 	}
 	return noDays
+}
+
+// sumsProducts reports whether a read of columns needs the products of departments.
+func (v *View) sumsProducts(columns *ColumnList) bool {
+	return v.hasMovedProducts && columns.hasDepartments()
 }
 
 // findSegments returns the half-open range of the segments within days.
@@ -72,7 +77,10 @@ func (r *Reader) AddCohorts(
 		return none
 	}
 	r.setOutput(output, columns, axis)
-	read := cohortRead{r, s, view, r.getPlan(set.view.group.columns), source.Days.First, source.Sign, 0}
+	read := cohortRead{
+		Reader: r, sums: s, view: view, plan: r.getPlan(set.view.group.columns), firstDay: source.Days.First,
+		sign: source.Sign, sumsProducts: set.view.sumsProducts(columns),
+	}
 	for read.cohort = range set.cohorts.IterateStores {
 		read.addCohort(days)
 	}
@@ -89,6 +97,8 @@ type cohortRead struct {
 	firstDay cell.Day
 	sign     int64
 	cohort   int
+	// sumsProducts means that the changes of a department are read from its products. The plan does that for the rest.
+	sumsProducts bool
 }
 
 // rowRange is a half-open range of the rows of one grain. The first goes to the output's lane.
@@ -144,6 +154,9 @@ func (r *cohortRead) addRows(rows rowRange) {
 	for table := rows.first / pageLanes; table < min(countPages(rows.end), len(c.tables)); table++ {
 		if t := &c.tables[table]; t.columns != nil {
 			r.addLaneTable(t, rows, table)
+			if r.sumsProducts {
+				r.addTableProducts(t, rows, table)
+			}
 		}
 	}
 	for m := r.view.move; m != c.applied; m = m.next {
@@ -182,7 +195,7 @@ func (r *cohortRead) addLaneTable(t *laneTable, rows rowRange, table int) {
 	for _, column := range columns {
 		run := &t.columns[column]
 		lanes := run.lanes & selected
-		if lanes == 0 {
+		if lanes == 0 || r.sumsProducts && r.columns.all.isDepartment(column) {
 			continue
 		}
 		index := first + r.columns.GetIndex(column)
@@ -202,6 +215,33 @@ func (r *cohortRead) addLaneTable(t *laneTable, rows rowRange, table int) {
 	}
 }
 
+// findDepartment returns the list's index of the department of a product's column, or -1, and the measures to add.
+func (r *cohortRead) findDepartment(column Column) (int, block.MeasureSet) {
+	all := r.columns.all
+	if column < all.FirstProduct || int(column) >= all.GetCount() {
+		return -1, 0
+	}
+	product := &all.Products[column-all.FirstProduct]
+	return r.columns.findDepartmentIndex(product), product.getDepartmentMeasures()
+}
+
+// addTableProducts adds the products of t to their departments.
+func (r *cohortRead) addTableProducts(t *laneTable, rows rowRange, table int) {
+	selected, first, stride := r.locateTable(rows, table)
+	for column := range t.columns {
+		run := &t.columns[column]
+		offset, measures := r.findDepartment(Column(column))
+		for lanes := run.lanes & selected; lanes != 0 && offset >= 0; lanes &= lanes - 1 {
+			lane := bits.TrailingZeros64(lanes)
+			values := &t.values[run.findPosition(lane)]
+			for remaining := measures & r.output.set; remaining != 0; remaining &= remaining - 1 {
+				measure := bits.TrailingZeros8(uint8(remaining))
+				r.output.Sums[measure][first+stride*lane+offset] += r.sign * values[measure]
+			}
+		}
+	}
+}
+
 // addChanges adds those of changes that are in the read's source, cohort and rows.
 func (r *cohortRead) addChanges(changes *sourceChanges, rows rowRange, sign int64) {
 	for index := range changes[r.sums.index] {
@@ -212,10 +252,24 @@ func (r *cohortRead) addChanges(changes *sourceChanges, rows rowRange, sign int6
 		if row := r.sums.findRow(c, rows.grain); rows.first <= row && row < rows.end {
 			_, first, stride := r.locateTable(rows, row/pageLanes)
 			for _, entry := range c.rowChange {
-				if offset := r.columns.GetIndex(entry.getColumn()); offset >= 0 {
-					entry.addToVector(r.output, first+row%pageLanes*stride+offset, block.AllMeasures, sign*c.sign)
-				}
+				r.addEntry(&entry, first+row%pageLanes*stride, sign*c.sign)
 			}
 		}
+	}
+}
+
+// addEntry adds entry to the lane of the output that starts at the index first.
+func (r *cohortRead) addEntry(entry *columnChange, first int, sign int64) {
+	column := entry.getColumn()
+	if r.sumsProducts {
+		if r.columns.all.isDepartment(column) {
+			return
+		}
+		if offset, measures := r.findDepartment(column); offset >= 0 {
+			entry.addToVector(r.output, first+offset, measures, sign)
+		}
+	}
+	if offset := r.columns.GetIndex(column); offset >= 0 {
+		entry.addToVector(r.output, first+offset, block.AllMeasures, sign)
 	}
 }

@@ -130,3 +130,37 @@ func TestGroupFollowsNewStoresAndProducts(t *testing.T) {
 		})
 	}
 }
+
+// Each view is read both before and after the group has moved past it, to a schema with other departments.
+func TestGroupFollowsMovedProducts(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, seed, 30)
+			f.releaseHistory()
+			f.maintain()
+			for _, store := range f.Perm(len(f.cells))[:6] {
+				older, oldCells, oldCatalog, oldSchema := f.advance(), maps.Clone(f.cells[store]), f.catalog, f.schema
+				oldView := f.newView(older)
+				f.catalog = new(*f.catalog)
+				f.catalog.Products = slices.Clone(f.catalog.Products)
+				for index := range f.catalog.Products {
+					if product := &f.catalog.Products[index]; product.IsCategory() && f.IntN(4) == 0 {
+						product.Department = f.IntN(len(f.catalog.Departments))
+					}
+				}
+				f.addStores(0)
+				f.release(store, today, today-7, today-cell.Day(f.IntN(30)))
+				f.checkView(f.advance(), f.newView(f.advance()))
+				swapState := func() {
+					f.cells[store], f.catalog, f.schema, oldCells, oldCatalog, oldSchema =
+						oldCells, oldCatalog, oldSchema, f.cells[store], f.catalog, f.schema
+				}
+				swapState()
+				f.checkView(older, oldView)
+				f.checkView(older, f.newView(older))
+				swapState()
+			}
+		})
+	}
+}

@@ -212,7 +212,7 @@ func (s *Snapshot) findPreparedEnd() cell.Day {
 }
 
 // fitsSchema reports whether the schema of s gives the origin's sums on each day with the same states and cells. Most
-// edits of a catalog, such as a new name, leave that so.
+// edits of a catalog, such as a new name, leave that so. So does a moved category: the totals have no department.
 func (p *preparation) fitsSchema(s *Snapshot) bool {
 	old, current := p.origin.Schema, s.Schema
 	if old == current || p.fittingSchema.Load() == current {
@@ -227,14 +227,15 @@ func (p *preparation) fitsSchema(s *Snapshot) bool {
 	return fits
 }
 
-// extendsSchema reports whether s has the columns of old, and its stores with the same hours on days. Both may be
-// followed by new ones.
+// extendsSchema reports whether s has the column numbers of old, and its stores with the same hours on days. Both may
+// be followed by new ones.
 func (s *Snapshot) extendsSchema(old *Snapshot, days cell.DayRange) bool {
 	hasSameHours := func(a, b calendarStores) bool {
 		return a.stores.containsAll(b.stores) && slices.Equal(a.ListDaySlots(days), b.ListDaySlots(days))
 	}
 	calendars := s.states.calendars[:min(len(s.states.calendars), len(old.states.calendars))]
-	return s.Schema.Columns.extends(old.Schema.Columns) && slices.EqualFunc(calendars, old.states.calendars, hasSameHours)
+	return s.Schema.Columns.keepsNumbers(old.Schema.Columns) &&
+		slices.EqualFunc(calendars, old.states.calendars, hasSameHours)
 }
 
 // findFirstChange returns the first day that has another base or other live rows, or else endOfDays.

@@ -115,7 +115,7 @@ func TestPreparationEndsAtTheFirstChangeThatIsNoCorrection(t *testing.T) {
 			f.catalog.Products = slices.Clone(f.catalog.Products)
 			f.catalog.Products[5].Department = 0
 			f.addStores(0)
-		}, 0},
+		}, endOfDays},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newPreparedFixture(t, 10)
@@ -123,8 +123,8 @@ func TestPreparationEndsAtTheFirstChangeThatIsNoCorrection(t *testing.T) {
 			snapshot := f.advance()
 			f.checkPrepared(snapshot, test.expectedEnd)
 			f.checkReads(100)
-			if f.group.IsOutdated() != (name == "moved product") {
-				t.Errorf("Group.IsOutdated is %t", f.group.IsOutdated())
+			if f.group.IsOutdated() {
+				t.Error("the group is outdated")
 			}
 			if isPrepared := snapshot.IsPrepared(snapshot.prepared.presets); isPrepared != (test.expectedEnd == endOfDays) {
 				t.Errorf("IsPrepared is %t", isPrepared)

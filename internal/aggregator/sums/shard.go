@@ -216,7 +216,7 @@ func (s *Snapshot) resetOutdatedPeriods(old *Schema, changes map[cell.Day]storag
 	if old == s.Schema {
 		return
 	}
-	s.log.isIncomplete = !s.Schema.Columns.extends(old.Columns)
+	s.log.isIncomplete = !s.Schema.Columns.keepsNumbers(old.Columns)
 	hasNewProducts := len(s.Schema.Columns.Products) > len(old.Columns.Products)
 	for _, p := range s.periods {
 		b := p.base.getIfBuilt()
