@@ -3,6 +3,9 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // newConnectedStore returns a store on a system clock at noon of day 1, whose first day is verified.
@@ -86,4 +89,45 @@ func TestLossGapReachesTheConfirmedStart(t *testing.T) {
 	s.syncCentral()
 	s.observeTrueTime(clock)
 	s.requireGaps("gateway_replaced 1..2, no_transactions 1..1")
+}
+
+func TestCorrectionOfTheBootTimeExtendsEachOfflineRestart(t *testing.T) {
+	if knownbug.ExpectFailure(t, "day 2 is exact") {
+		return
+	}
+	s, clock := newConnectedStore(t)
+	for range 2 {
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		s.runHours(clock, 4*24)
+	}
+	clock.offset = 14 * time.Hour // The first restart took that long.
+	s.observeTrueTime(clock)
+	if !s.listUnverifiedDays().contains(getTestDay(2)) {
+		t.Error("day 2 is exact, although the machine was off until 02:00")
+	}
+}
+
+func TestWrongClockOfTheOnlyAggregatorMisdatesNoLoss(t *testing.T) {
+	for name, test := range map[string]struct {
+		offset  time.Duration
+		symptom string
+	}{
+		"slow until a restart": {-12 * time.Hour, "gateway_replaced 1..1"},
+		"fast":                 {30 * oneDay, "gateway_replaced 1..32"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.ExpectFailure(t, `gaps are "`+test.symptom) {
+				return
+			}
+			s, clock := newConnectedStore(t)
+			s.editStore(func(store *chain.Store) { store.TillsRetry = true })
+			clock.elapsed = 2*oneDay + 10*time.Hour
+			s.restart(nil)
+			s.ObserveCentralTime(testStart.Add(clock.elapsed + test.offset))
+			s.syncCentral()
+			s.restart(s.disk.CopyFiles())
+			s.observeTrueTime(clock)
+			s.requireGaps("gateway_replaced 1..2, no_transactions 1..1")
+		})
+	}
 }

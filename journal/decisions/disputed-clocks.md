@@ -13,5 +13,5 @@ An independent tester (a model) showed three wrong results of deciding such a di
 
 Not covered:
 
-- With one reachable aggregator, a fast one still makes gaps of future days, and a slow one hides the end of a loss if the gateway restarts before the correction.
-- A machine without a battery-backed clock that boots twice while offline. The correction is the sum of both downtimes, and is put on the second.
+- With one reachable aggregator, a fast one still makes gaps of future days, and a slow one hides the end of a loss if the gateway restarts before the correction (`gateway.TestWrongClockOfTheOnlyAggregatorMisdatesNoLoss`).
+- A machine without a battery-backed clock that boots twice while offline. The correction is the sum of both downtimes, and is put on the second (`gateway.TestCorrectionOfTheBootTimeExtendsEachOfflineRestart`).
