@@ -160,7 +160,8 @@ func TestCursorFollowsChangesWithoutAStoreVersion(t *testing.T) {
 	f.waitUntil(func() error {
 		return f.buildCommand("cluster", "clear-gaps", "S1", "--from", "2025-10-27", "--to", "2025-10-28").Run()
 	})
-	c.requireChanges("S1 2025-10-27", "S1 2025-10-28")
+	c.requireChanges("S1 2025-10-26", "S1 2025-10-27", "S1 2025-10-28")
+	c.requireSignal("S1 2025-10-26", "unverified")
 	c.requireSignal("S1 2025-10-28", "cleared")
 
 	f.Chain.Closures = []chainfile.FileClosure{{From: "2025-11-03", To: "2025-11-20"}}

@@ -150,9 +150,10 @@ func (a *adjuster) clearDays(days cell.DayRange) {
 	for day := first; day <= days.Last; day++ {
 		if a.store.IsWithinDates(day) {
 			a.markCleared(cell.DayRange{First: day, Last: day}, false)
+			a.lastLostDay = max(a.lastLostDay, day)
 		}
 	}
-	a.summary.ReleasedThrough, a.lastLostDay = a.getDayEnd(days.Last), days.Last
+	a.summary.ReleasedThrough = a.getDayEnd(days.Last)
 }
 
 // markRevisableDays marks the days that the transactions after reported, which will never arrive, could have changed.

@@ -110,9 +110,11 @@ func TestDeadStoresDaysAreClearedAndLeftOutOfComparisons(t *testing.T) {
 	if !strings.Contains(output, "still behind: it has not released "+formatDate(1)) {
 		t.Errorf("clearing only a later day printed %q", output)
 	}
+	dead.requireDay(0, "exact")
 	dead.requireDay(2, "partial")
 	f.runClusterCommand("clear-gaps", dead.ID, "--from", formatDate(1))
-	dead.requireDay(0, "exact")
+	dead.requireDay(0, "complete") // The gateway may have held refunds of it.
+	dead.requireDaySales(0)
 	dead.requireDay(1, "complete cleared")
 	dead.requireDay(2, "complete cleared")
 	dead.requireDay(3, "partial")
