@@ -7,37 +7,56 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
+const voidedSaleTime = oneDay + 11*time.Hour
+
 func TestTakeoverKeepsARefundedVoidARefund(t *testing.T) {
-	for _, hasLateSales := range []bool{false, true} {
-		s := newSyncedLaneStore(t)
-		const saleTime = oneDay + 11*time.Hour
-		s.a.lines = append(s.a.lines, newPricedSales("voided", 6, saleTime, 300)...)
-		s.a.lines = append(s.a.lines, newVoid("cancelling-0", "voided-0", saleTime),
-			newVoid("cancelling-4", "voided-4", saleTime))
-		s.tradeInBothLanes(saleTime)
-		s.tradeInBothLanes(oneDay + 13*time.Hour)
-		s.sendThrough(s.b, newVoid("refunding-1", "voided-1", saleTime), newVoid("refunding-3", "voided-3", saleTime))
-		s.tradeInBothLanes(2*oneDay + 9*time.Hour)
-		s.settle()
-		s.syncAsNewProcess()
-		expected := s.sumCentral(cell.ViewPartition)
-		if hasLateSales {
-			late := newSales("late", 12, saleTime)
-			s.b.lines = append(s.b.lines, late...)
-			expected.Add(sumTransactions(late))
-		}
-		s.takeOverAt(2*oneDay + 12*time.Hour)
-		s.reportUntil(3*oneDay+9*time.Hour, s.a, s.b)
-		s.settle()
-		s.syncAsNewProcess()
-		if actual := s.sumCentral(cell.ViewPartition); actual != expected || expected.RefundCents == 0 {
-			t.Errorf("hasLateSales=%t: the totals are %+v after the takeover, expected %+v", hasLateSales, actual, expected)
-		}
-		s.requireGaps("")
-		s.requireUnverifiedDays("")
+	requireBookingAfterTakeover(t)
+	requireBookingAfterTakeover(t, newSales("late", 12, voidedSaleTime)...)
+	requireBookingAfterTakeover(t, newReturn("late", "", voidedSaleTime, 40))
+}
+
+// No sum of the adopted cells then equals one of the log, so the replay's booking counts.
+func TestTakeoverKeepsARefundedVoidBesideNewSalesAndRefunds(t *testing.T) {
+	if knownbug.ExpectFailure(t, `RefundCents:40 .* after the takeover, expected .*RefundCents:644 `) {
+		return
 	}
+	late := append(newSales("late", 12, voidedSaleTime), newReturn("late", "", voidedSaleTime, 40))
+	requireBookingAfterTakeover(t, late...)
+}
+
+// requireBookingAfterTakeover requires that a takeover adds only late to a day with cancelling and refunding voids.
+func requireBookingAfterTakeover(t *testing.T, late ...simulate.Transaction) {
+	t.Helper()
+	s := newSyncedLaneStore(t)
+	voidSale := func(id string) simulate.Transaction { return newVoid("void-"+id, id, voidedSaleTime) }
+	s.a.lines = append(s.a.lines, newPricedSales("voided", 6, voidedSaleTime, 300)...)
+	s.a.lines = append(s.a.lines, voidSale("voided-0"), voidSale("voided-4"))
+	s.tradeInBothLanes(voidedSaleTime)
+	s.tradeInBothLanes(oneDay + 13*time.Hour)
+	s.sendThrough(s.b, voidSale("voided-1"), voidSale("voided-3"))
+	s.tradeInBothLanes(2*oneDay + 9*time.Hour)
+	s.settle()
+	s.syncAsNewProcess()
+	expected := s.sumCentral(cell.ViewPartition)
+	if expected.RefundCents != 604 {
+		t.Fatalf("the refunds are %d cents before the takeover, expected 604", expected.RefundCents)
+	}
+	s.b.lines = append(s.b.lines, late...)
+	expected.Add(sumTransactions(late))
+
+	s.takeOverAt(2*oneDay + 12*time.Hour)
+	s.reportUntil(3*oneDay+9*time.Hour, s.a, s.b)
+	s.settle()
+	s.syncAsNewProcess()
+	if actual := s.sumCentral(cell.ViewPartition); actual != expected {
+		t.Errorf("the totals are %+v after the takeover, expected %+v", actual, expected)
+	}
+	s.requireGaps("")
+	s.requireUnverifiedDays("")
 }
 
 func TestReplayBeforeTheFirstSyncKeepsACancelledSaleCancelled(t *testing.T) {

@@ -16,3 +16,4 @@ The first version also ran on a partial replay, where a cancelled sale stood for
 The checkpoint keeps one amount for each such void in the balance, until its raw data is deleted.
 
 Not solved: a day that gains both sales and refunds in the recovery, and one with more rebooked voids than the search reaches. Those get the booking of the replay, as before. The first is usually the day of the loss, which had not been exact.
+`gateway.TestTakeoverKeepsARefundedVoidBesideNewSalesAndRefunds` shows it. The footfall of each hourly cell would narrow the search to single hours.
