@@ -63,6 +63,7 @@ func (e *engine) matchAdoptedAmounts(r, sale *link.Record) error {
 	case r.Kind == link.KindSale && r.IsDerived():
 	case r.Kind == link.KindSale && current.mayHold(r):
 		current.UnmatchedSales.removeSale(r.Day, r.Slot)
+		current.AddPossibleSale(r.Day, r.Lines)
 	case r.Kind == link.KindSale:
 		current.AddNewSale(r.Day)
 	case !current.mayHold(r) || r.IsUndo || r.IsCopy && !r.ReplacesLost:

@@ -93,3 +93,13 @@ func TestTotalsOfAJournalWithoutAckedRefundsDiffer(t *testing.T) {
 		t.Errorf("the central refunds are %d cents, expected 1200", cents)
 	}
 }
+
+func TestSmallNewSalesDoNotStandForALargeAckedOne(t *testing.T) {
+	journal := newSales("sale", 20, time.Hour)
+	s := newRestoredStore(t, append(slices.Clone(journal), newSale("large", time.Hour, 900)))
+	s.send(append(journal, newSales("late", 2, time.Hour)...)...)
+	if result := s.closeWithTotals(0, 2200, 0, 22); result.Differences["sales_cents"] != -700 {
+		t.Errorf("the close returns %+v, expected a difference of -700 sales_cents", result)
+	}
+	s.requireRecordedNet(2900)
+}

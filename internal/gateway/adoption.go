@@ -106,7 +106,8 @@ func (e *engine) openLedger(a adoption, sums map[cell.Day]balance.Amounts) {
 	for _, day := range slices.Sorted(maps.Keys(sums)) {
 		current.AddCounted(day, sums[day])
 		current.RequireSales(day, e.state.Quarantine.getCertainFootfall(day, sums[day].Footfall))
-		if e.state.Quarantine == nil { // The release that kept a quarantine guessed some refunds.
+		if e.state.Quarantine == nil { // The release that kept a quarantine guessed some voids.
+			current.RequireSalesAmount(day, sums[day].Sales)
 			current.RequireRefunds(day, sums[day].Paid.Cents)
 		}
 		current.FirstDay = min(current.FirstDay, day)

@@ -168,6 +168,8 @@ func (e *engine) findControlDifferences(day cell.Day, waitingVoidCount int64) ma
 	switch shortfall := e.state.Recovery.GetShortfall(day); {
 	case shortfall.SaleCount > 0:
 		return map[string]int64{"footfall": -shortfall.SaleCount}
+	case shortfall.Sales.Cents > 0:
+		return map[string]int64{"sales_cents": -shortfall.Sales.Cents}
 	case shortfall.PaidCents > 0:
 		return map[string]int64{"refund_cents": -shortfall.PaidCents}
 	}

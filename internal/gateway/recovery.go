@@ -148,6 +148,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			AwaitsReplay: e.hasLanes(day) && !e.state.Lanes.hasClaim(),
 			DeletedSales: toSalesAmounts(deleted.Sales),
 			HasEvidence:  !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
+			HasTotals:    e.state.ControlTotals[day].canVerify(),
 			IsCleared:    e.isAcceptedByClearing(day),
 			IsCovered:    e.state.Lanes.CoveredDays.contains(day),
 			SaleCount:    received.countSales(),

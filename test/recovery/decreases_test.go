@@ -32,6 +32,8 @@ type storeBackup struct {
 type decreaseRunner struct {
 	*failoverRunner
 	backup *storeBackup
+	// checked has the sums of each day as of its last check that passed.
+	checked version
 }
 
 func TestRandomLossesLowerNoAmountWithoutAVoid(t *testing.T) {
@@ -139,22 +141,29 @@ func (r *decreaseRunner) importLines(m *machine) {
 }
 
 // checkDecreases compares the checksums of the units, which are positive in each line, even one with negative cents.
+// A return whose sale arrives late leaves its day and waits for that sale. So the refunds of a withheld day may be
+// lower, and must be back once it is final.
 func (r *decreaseRunner) checkDecreases(previous, current *version) {
 	voided := r.sumVoidedChecksums()
 	for _, group := range current.groups {
-		days := previous.extendToGroups(group)
-		days = current.extendToGroups(days)
-		before, after := previous.sumDays(days), current.sumDays(days)
+		days := current.extendToGroups(previous.extendToGroups(group))
+		before, after := r.checked.sumDays(days), current.sumDays(days)
 		var allowance int64
 		for _, day := range days.listDays() {
 			allowance += voided[day]
 		}
-		for name, change := range map[string]amount{
-			"sales": after.sales.subtract(before.sales), "refunds paid": after.refundsPaid.subtract(before.refundsPaid),
-		} {
-			permanentCount, _, checksum := change.splitUnits()
-			if checksum < -allowance || name == "sales" && permanentCount < 0 {
-				requireNoError(newViolation("amount_falls_without_a_void", "the %s of days %v change by %v", name, days, change))
+		sales, paid := after.sales.subtract(before.sales), after.refundsPaid.subtract(before.refundsPaid)
+		permanentCount, _, salesChecksum := sales.splitUnits()
+		_, _, paidChecksum := paid.splitUnits()
+		hasLowerPaid := paidChecksum < -allowance
+		if permanentCount < 0 || salesChecksum < -allowance || hasLowerPaid && days&^current.finalDays == 0 {
+			requireNoError(newViolation("amount_falls_without_a_void", "days %v change by sales %v and refunds paid %v",
+				days, sales, paid))
+		}
+		for _, day := range days.listDays() {
+			r.checked.days[day].sales = current.days[day].sales
+			if !hasLowerPaid {
+				r.checked.days[day].refundsPaid = current.days[day].refundsPaid
 			}
 		}
 		r.counters["decrease_checks"]++

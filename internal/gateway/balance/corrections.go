@@ -13,6 +13,8 @@ type DayFacts struct {
 	HasEvidence bool
 	// AwaitsReplay is set while a replay that needs no operator has yet to end. It can stop between a sale and its void.
 	AwaitsReplay bool
+	// HasTotals is set if control totals decide that, and not the lanes.
+	HasTotals bool
 	// IsCleared is set if the operator has accepted the day with the transactions that it has now.
 	IsCleared bool
 	// IsCovered is set if every lane has reported the whole day.

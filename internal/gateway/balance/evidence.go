@@ -7,12 +7,15 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
 // requirement is the part of a group that compares its log with its adopted cells. No correction changes it.
 type requirement struct {
 	// MinSaleCount is the number of sales that the days are known to have had.
 	MinSaleCount int64 `json:"min_sale_count,omitempty"`
+	// UnmatchedSales is the adopted sales, minus the positive lines of the sales of the log that they can hold.
+	UnmatchedSales basket.Amount `json:"unmatched_sales,omitzero"`
 	// UnmatchedPaidCents is the adopted refunds paid, minus the most that the log's refunds can have added to them.
 	UnmatchedPaidCents int64 `json:"unmatched_paid_cents,omitempty"`
 	// CancellableCents is the most that the log's voids of same-day sales can have added besides.
@@ -24,13 +27,30 @@ type requirement struct {
 
 // Shortfall is what the log lacks of the adopted cells of a group although each of its days has evidence.
 type Shortfall struct {
-	SaleCount int64 `json:"lacking_sale_count,omitempty"`
-	PaidCents int64 `json:"lacking_paid_cents,omitempty"`
+	SaleCount int64         `json:"lacking_sale_count,omitempty"`
+	Sales     basket.Amount `json:"lacking_sales,omitzero"`
+	PaidCents int64         `json:"lacking_paid_cents,omitempty"`
 }
 
 // RequireSales makes the ledger refuse evidence for the group of day unless the log has saleCount more sales of it.
 func (l *Ledger) RequireSales(day cell.Day, saleCount int64) {
 	l.ensureGroup(day).MinSaleCount += saleCount
+}
+
+// RequireSalesAmount is RequireSales for cents and units.
+func (l *Ledger) RequireSalesAmount(day cell.Day, amount basket.Amount) {
+	g := l.ensureGroup(day)
+	g.UnmatchedSales = g.UnmatchedSales.Add(amount)
+}
+
+// AddPossibleSale records that the adopted cells may have any of lines, of a sale of day, even if it is cancelled.
+func (l *Ledger) AddPossibleSale(day cell.Day, lines []basket.Line) {
+	if g := l.findGroup(day); g != nil {
+		for _, line := range lines {
+			g.UnmatchedSales.Cents = max(g.UnmatchedSales.Cents-max(line.AmountCents, 0), 0)
+			g.UnmatchedSales.Units = max(g.UnmatchedSales.Units-max(line.Units, 0), 0)
+		}
+	}
 }
 
 // GetMinSaleCount returns the number of sales that the group of day is known to have had.
@@ -90,11 +110,15 @@ func (r *reconciliation) applyEvidence(g *group) {
 
 func (r *reconciliation) findShortfall(g *group) Shortfall {
 	saleCount, paidCents := g.MinSaleCount, g.UnmatchedPaidCents
+	sales := basket.Amount{Cents: max(g.UnmatchedSales.Cents, 0), Units: max(g.UnmatchedSales.Units, 0)}
 	// If the cells had every lane's sales and the log has the same, they booked no cancellation as a refund.
 	hasSameSales, hasUnknownRefund := g.WasReleased && g.Excess.SelectSales() == Amounts{}, false
 	for _, day := range g.Days {
 		facts := r.getFacts(day)
 		saleCount -= facts.SaleCount
+		if facts.HasTotals { // An export can count units in another way than the till.
+			sales.Units = 0
+		}
 		hasSameSales, hasUnknownRefund = hasSameSales && facts.IsCovered, hasUnknownRefund || facts.HasUnlinkedVoid
 	}
 	switch {
@@ -103,5 +127,5 @@ func (r *reconciliation) findShortfall(g *group) Shortfall {
 	case !hasSameSales:
 		paidCents -= g.CancellableCents
 	}
-	return Shortfall{SaleCount: max(saleCount, 0), PaidCents: max(paidCents, 0)}
+	return Shortfall{SaleCount: max(saleCount, 0), Sales: sales, PaidCents: max(paidCents, 0)}
 }
