@@ -104,6 +104,9 @@ func (w *registerWorld) startEdit(index int, base *modelCatalog) {
 	n := w.drawNode()
 	w.schedule(w.drawLatency(), func() {
 		n.runStep(func() {
+			if !w.isIntact && name == "placement change" { // w.newest is from before the loss.
+				next.excludedIDs = n.process.GetStatus().ExcludedIDs
+			}
 			n.commitCatalog(base, next, func() {
 				w.recordEvent(name, n.id, next.version.Revision, next.memberIDs)
 				if next.includes(w.holders[index]) {
