@@ -80,16 +80,21 @@ type JournalRequest struct {
 	Now      time.Time
 	// StepBytes bounds the new text of one read. The default is 16 MiB.
 	StepBytes int64
+	// IsLegacy makes MayGrow what it was in release 0.5.0, which read a file whole, and knew only the lanes in ids.
+	IsLegacy bool
 }
 
 // ReadJournal reads the whole records that follow request.Position in input, which is at the start of the file.
 func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (journal Journal, err error) {
 	request.StepBytes = cmp.Or(request.StepBytes, defaultStepBytes)
+	if request.IsLegacy {
+		request.StepBytes = maxJournalBytes
+	}
 	shared, err := mapping.NewSettings(request.Catalog, request.Mapping)
 	if err != nil {
 		return journal, err
 	}
-	w, err := readWindow(input, request.Position, request.StepBytes)
+	w, err := readWindow(input, shared.Mapping.Encoding, request.Position, request.StepBytes)
 	if err != nil {
 		return journal, err
 	}
@@ -123,7 +128,7 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 	i.rejectImplausibleDates(request.Now, true)
 	journal.Receipts, journal.HasPartialRecord = i.listJournalReceipts(p, request.Now), p.hasPartialRecord || w.isCut
 	if p.mayGrow {
-		markGrowingReceipts(journal.Receipts)
+		markGrowingReceipts(journal.Receipts, request.IsLegacy)
 	}
 	return journal, journal.advancePosition(p, request.StepBytes)
 }
@@ -152,7 +157,7 @@ func parseWindow(
 		s := receipt.NewSource(ctx, shared, path)
 		if len(bytes.TrimSpace(text)) == 0 {
 			return s, nil
-		} else if w.hasByteOrderMark { // It overrides the mapping's encoding.
+		} else if w.isDecoded { // The mark overrides the mapping's encoding.
 			text = append([]byte("\ufeff"), text...)
 		}
 		s.File, s.IsJournal, s.HasOwnStore = bytes.NewReader(text), true, position.HasOwnStore || w.hasMore
@@ -241,14 +246,18 @@ func sortByPosition(receipts []JournalReceipt) (sorted []*JournalReceipt) {
 
 // markGrowingReceipts assumes that a lane writes one receipt at a time, so a receipt has ended once its lane has begun
 // another. If the window shows otherwise, any receipt may grow.
-func markGrowingReceipts(receipts []JournalReceipt) {
+func markGrowingReceipts(receipts []JournalReceipt, isLegacy bool) {
 	lastByLane, lastStart, isInterleaved := map[string]*JournalReceipt{}, 0, false
 	for _, current := range sortByPosition(receipts) {
 		if current.ID == "" {
 			continue
 		}
-		previous := lastByLane[current.Lane]
-		lastByLane[current.Lane], lastStart = current, current.records[0].start
+		lane := current.Lane
+		if isLegacy {
+			lane = receipt.ParseID(current.ID).Lane
+		}
+		previous := lastByLane[lane]
+		lastByLane[lane], lastStart = current, current.records[0].start
 		isInterleaved = isInterleaved || previous != nil && previous.records[len(previous.records)-1].start > lastStart
 	}
 	for index, current := range receipts {

@@ -12,10 +12,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 const (
@@ -34,7 +38,7 @@ var ErrJournalReplaced = errors.New("the file no longer starts with the text tha
 type ByteRange [2]int64
 
 // JournalPosition says how far a file has been read. Its offsets are in the decompressed and decoded text, and hold
-// under any mapping. The zero value is the start, and the JSON encoding preserves it.
+// under any mapping with the same encoding. The zero value is the start, and the JSON encoding preserves it.
 type JournalPosition struct {
 	// End follows the last whole record, and Hash is that of the text before it.
 	End    int64  `json:"end,omitzero"`
@@ -79,11 +83,13 @@ type journalWindow struct {
 	newIndex   int
 	prefixHash *xxh3.Hasher
 	// hasMore is set if the file continues, and isCut if it is an archive that lacks its end.
-	hasMore, isCut, isArchive, hasByteOrderMark bool
+	hasMore, isCut, isArchive bool
+	// isDecoded is set if text is UTF-8 whatever the mapping's encoding is.
+	isDecoded bool
 }
 
 // openText decompresses and decodes input. A till that does not append leaves NUL bytes in place of truncated text.
-func (w *journalWindow) openText(input io.Reader) (io.Reader, error) {
+func (w *journalWindow) openText(input io.Reader, encodingName string) (io.Reader, error) {
 	const bufferBytes = 64 << 10
 	buffered := bufio.NewReaderSize(input, bufferBytes)
 	if prefix, _ := buffered.Peek(2); string(prefix) == "\x1f\x8b" {
@@ -93,9 +99,11 @@ func (w *journalWindow) openText(input io.Reader) (io.Reader, error) {
 		}
 		buffered, w.isArchive = bufio.NewReaderSize(archive, bufferBytes), true
 	}
+	nulCount := 0
 	for {
 		prefix, err := buffered.Peek(bufferBytes)
 		text := bytes.TrimLeft(prefix, "\x00")
+		nulCount += len(prefix) - len(text)
 		_, _ = buffered.Discard(len(prefix) - len(text)) // These bytes are buffered.
 		if len(text) > 0 || errors.Is(err, io.EOF) {
 			break
@@ -103,14 +111,23 @@ func (w *journalWindow) openText(input io.Reader) (io.Reader, error) {
 			return nil, err
 		}
 	}
-	prefix, _ := buffered.Peek(len("\ufeff"))
+	prefix, _ := buffered.Peek(receipt.FormatPrefixBytes)
 	for _, mark := range []string{"\ufeff", "\xff\xfe", "\xfe\xff"} {
 		if bytes.HasPrefix(prefix, []byte(mark)) {
-			w.hasByteOrderMark = true
+			w.isDecoded = true
 			return transform.NewReader(buffered, unicode.BOMOverride(transform.Nop)), nil
 		}
 	}
-	return buffered, nil
+	// Records are found by their line breaks, which only UTF-16 does not encode as ASCII does. The mapping's encoding
+	// applies only to CSV.
+	encoding, _ := htmlindex.Get(cmp.Or(encodingName, "utf-8")) // mapping.Parse has checked the name.
+	name, _ := htmlindex.Name(encoding)
+	if format, _ := receipt.DetectPrefixFormat(prefix); format != "csv" || !strings.HasPrefix(name, "utf-16") {
+		return buffered, nil
+	}
+	w.isDecoded = true
+	// An odd NUL byte is half of the first code unit.
+	return encoding.NewDecoder().Reader(io.MultiReader(bytes.NewReader(make([]byte, nulCount%2)), buffered)), nil
 }
 
 type lineCounter struct{ count int }
@@ -121,9 +138,11 @@ func (c *lineCounter) Write(text []byte) (int, error) {
 }
 
 // readWindow reads the context of position, and up to stepBytes after it.
-func readWindow(input io.Reader, position JournalPosition, stepBytes int64) (*journalWindow, error) {
+func readWindow(
+	input io.Reader, encodingName string, position JournalPosition, stepBytes int64,
+) (*journalWindow, error) {
 	w := &journalWindow{prefixHash: xxh3.New()}
-	text, err := w.openText(input)
+	text, err := w.openText(input, encodingName)
 	if err != nil {
 		return nil, err
 	}

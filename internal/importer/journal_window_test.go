@@ -85,7 +85,7 @@ func TestWindowsAreBoundedAndKeepAnIdleLanesReceipt(t *testing.T) {
 		expected = append(expected, fmt.Sprint(number, ":300"))
 	}
 	receipts, position, err := readWindows(content, JournalRequest{StepBytes: stepBytes})
-	if window := must(readWindow(strings.NewReader(content), position, stepBytes)); len(window.text) > stepBytes/4 {
+	if window := must(readWindow(strings.NewReader(content), "", position, stepBytes)); len(window.text) > stepBytes/4 {
 		t.Errorf("the window after a file of %d bytes has %d", len(content), len(window.text))
 	}
 	content += formatWindowRow(2, 1, 2) + "Amount,Lane,Receipt,Time,Category,Units\n"

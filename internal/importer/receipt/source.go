@@ -160,12 +160,20 @@ func (s *Source) CheckCurrency(mark string) error {
 // jsonStartPattern matches a JSON object at the start of one of the first lines. CSV would double its quotes.
 var jsonStartPattern = regexp.MustCompile(`^(?:.*\n){0,5}\{"[^"]`)
 
+// FormatPrefixBytes is how much of a file decides its format.
+const FormatPrefixBytes = 4096
+
 // DetectFormat returns "jsonl", "csv" or "poslog".
 func (s *Source) DetectFormat() (string, error) {
-	prefix, err := io.ReadAll(io.LimitReader(s.OpenBytes(), 4096))
+	prefix, err := io.ReadAll(io.LimitReader(s.OpenBytes(), FormatPrefixBytes))
 	if err != nil {
 		return "", err
 	}
+	return DetectPrefixFormat(prefix)
+}
+
+// DetectPrefixFormat is DetectFormat for the start of a file, without a byte order mark.
+func DetectPrefixFormat(prefix []byte) (string, error) {
 	text := strings.TrimSpace(string(prefix))
 	switch {
 	case text == "":

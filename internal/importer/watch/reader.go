@@ -125,7 +125,8 @@ func (w *Watcher) getJournalState(file *watchedFile) importer.JournalState {
 func (w *Watcher) readJournal(
 	ctx context.Context, file *watchedFile, state importer.JournalState,
 ) (journal importer.Journal, err error) {
-	if file.LegacySize > 0 && !file.IsFinished {
+	isLegacy := file.LegacySize > 0 && !file.IsFinished
+	if isLegacy {
 		state = importer.JournalGrowing
 	}
 	size := cmp.Or(file.LegacySize, file.Status.Size)
@@ -133,7 +134,7 @@ func (w *Watcher) readJournal(
 		input := io.NewSectionReader(handle, 0, size)
 		journal, err = importer.ReadJournal(ctx, input, importer.JournalRequest{
 			Options: w.Options, Path: file.Status.Name, Position: file.Position, Now: w.state.StoreTime,
-			State: state, StepBytes: w.stepBytes,
+			State: state, StepBytes: w.stepBytes, IsLegacy: isLegacy,
 		})
 		if info, statError := handle.Stat(); statError == nil && info.Size() < size {
 			return fs.ErrNotExist // It has been truncated since the listing.
