@@ -13,6 +13,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -50,9 +51,18 @@ func TestHoursReturnWithARestoreUnderALongerRetention(t *testing.T) {
 }
 
 // Both tiers return to a snapshot while the consumer is stopped, and the gateway then reuses the lost versions.
-func TestDaysOfALostHistoryAreReplaced(t *testing.T) {
+func TestDaysOfALostHistoryAreReplaced(t *testing.T) { requireLostDayIsReplaced(t, 6) }
+
+func TestOpenDaysOfALostHistoryAreReplaced(t *testing.T) {
+	if knownbug.ExpectFailure(t, "S1 2025-01-10 is") {
+		return
+	}
+	requireLostDayIsReplaced(t, 9)
+}
+
+func requireLostDayIsReplaced(t *testing.T, dayIndex cell.Day) {
 	lost, restored := newFixture(t, 10), newFixture(t, 10)
-	lost.publishCells(1, map[cell.Key]cell.Values{{Day: firstDay + 6, Slot: 9}: buildSale(80)})
+	lost.publishCells(1, map[cell.Key]cell.Values{{Day: firstDay + dayIndex, Slot: 9}: buildSale(80)})
 	c := lost.newConsumer()
 	c.requireConvergence()
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -128,6 +129,46 @@ func TestTombstoneReplacesEveryValueUntilItExpires(t *testing.T) {
 		requireOutcome(t, a.Put("other", &wire.UserEntry{}), true)
 		if entries := b.GetEntries(); len(entries) != 1 {
 			t.Errorf("the entries are %v, expected only the key other", entries)
+		}
+	})
+}
+
+// fiveNode is one of five aggregators that all hold the shard.
+type fiveNode struct{ testNode }
+
+func (fiveNode) GetCatalog() *chain.Catalog {
+	return &chain.Catalog{
+		Aggregators: []chain.Aggregator{{ID: "a"}, {ID: "b"}, {ID: "c"}, {ID: "d"}, {ID: "e"}},
+		Placement:   chain.Placement{Shards: []chain.Shard{{Replicas: []string{"a", "b", "c", "d", "e"}}}},
+	}
+}
+
+func TestConfirmedWriteSurvivesTwoLostDisksOfFive(t *testing.T) {
+	if knownbug.ExpectFailure(t, "replica a is confirmed as current without the write") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		tables, byID := &sync.Map{}, map[string]*Table{}
+		startEmpty := func(ids ...string) {
+			for _, id := range ids {
+				byID[id] = openTable(t, tables, id, t.TempDir())
+				byID[id].node = fiveNode{testNode{id, tables}}
+			}
+		}
+		startEmpty("a", "b", "c", "d", "e")
+		for _, table := range byID {
+			requireOutcome(t, table.ConfirmCurrent(), true)
+		}
+		tables.Delete("d")
+		tables.Delete("e")
+		requireOutcome(t, byID["a"].Put("key", &wire.UserEntry{Value: []byte("value")}), true)
+
+		tables.Delete("c")
+		tables.Store("d", byID["d"])
+		tables.Store("e", byID["e"])
+		startEmpty("a", "b")
+		if byID["a"].ConfirmCurrent() == nil && byID["a"].GetEntries()["key"] == nil {
+			t.Error("replica a is confirmed as current without the write")
 		}
 	})
 }

@@ -93,6 +93,9 @@ func (r *localRun) startAddedStore(ctx context.Context, edited *catalog) error {
 	index := len(edited.Stores) - 1
 	store := edited.Stores[index]
 	gateway, err := r.cluster.AddGateway(store.ID)
+	if err == nil {
+		err = addLocalSuffix(gateway)
+	}
 	if err != nil {
 		return err
 	}

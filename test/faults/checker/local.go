@@ -123,13 +123,17 @@ func recordLocalHistory(ctx context.Context, options LocalOptions) (*History, *R
 	return history, run.report, errors.Join(run.checkLogs(), history.saveIfFailed(options.Directory, run.report))
 }
 
+// addLocalSuffix keeps the till a local caller on each of the store's disks.
+func addLocalSuffix(gateway *localcluster.Gateway) error {
+	localToken := []byte(gateway.AdminToken + ".local-" + strings.Repeat("A", 26))
+	return os.WriteFile(filepath.Join(gateway.BundleDirectory, bundle.AdminTokenFile), localToken, 0o600)
+}
+
 func (r *localRun) startCluster(ctx context.Context, faultLog io.Writer) (err error) {
 	gatewayAddresses := map[string]string{}
 	for _, gateway := range r.cluster.Gateways {
 		gatewayAddresses[gateway.ID] = gateway.HTTPAddress
-		// A suffix in the bundle keeps the till a local caller on each of the store's disks.
-		localToken := []byte(gateway.AdminToken + ".local-" + strings.Repeat("A", 26))
-		if err := os.WriteFile(filepath.Join(gateway.BundleDirectory, bundle.AdminTokenFile), localToken, 0o600); err != nil {
+		if err := addLocalSuffix(gateway); err != nil {
 			return err
 		}
 	}
