@@ -4,7 +4,7 @@ Why storesum is built as it is: each problem, every option with its figures, the
 An entry describes the code of its time. The [manual](../docs) describes today's.
 
 - A design decision is one file in `decisions/`, with a line in the index below.
-- A bug is one section of its subsystem's file in `bugs/`: symptom, cause, fix, cost and test. Code cites it as `journal/bugs/FILE.md#heading`.
+- A bug is one file in [`bugs/`](bugs): who found it, symptom, cause, fix, cost and test. Those up to 0.5.0 are sections of the subsystems' files that are listed below.
 - Many bugs that an entry calls open or expected to fail are now [limits with a passing test](decisions/inherent-limits.md). Changed tests have had a [second reading](decisions/second-reading-of-tests.md).
 
 ## Bugs
@@ -60,6 +60,8 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [A cheaper storm: frames, a standby connection and sweeps](decisions/storm-cost.md)
 - [What set the dashboard p99 in a storm](decisions/storm-scheduling.md)
 - [Sending every store's version with every answer](decisions/version-list.md)
+- [An estimate comes from one batch](decisions/estimates-from-one-batch.md)
+- [The feed recovers by itself, and verifies its tables](decisions/feed-recovery.md)
 
 ### Storage and sums
 
@@ -89,6 +91,8 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Resuming large transfers](decisions/resumable-transfers.md)
 - [Leaving a slow node](decisions/slow-nodes.md)
 - [Stall timeouts and send buffers](decisions/stall-timeouts-and-send-buffers.md)
+- [What an announcement or a partial version may build on](decisions/base-of-reserved-versions.md)
+- [A shard changes owners only by a copy](decisions/shard-handover.md)
 
 ### Catalog, placement and repair
 
@@ -108,6 +112,10 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Several operators, and stale chain files](decisions/stale-chain-files.md)
 - [Time zone rules travel in the catalog](decisions/time-zone-rules.md)
 - [The upgrade order](decisions/upgrade-order.md)
+- [A node acts only under a confirmed catalog](decisions/catalog-confirmation.md)
+- [A move never costs a quorum](decisions/moves-keep-quorums.md)
+- [A recovery infers nothing from absence](decisions/recovery-without-inference.md)
+- [The register waits for no more nodes than safety needs](decisions/register-recovery.md)
 
 ### Gateway
 
@@ -128,6 +136,12 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [The signed balance, and its property test](decisions/signed-balance.md)
 - [The standby gateway, and what it may fold](decisions/standby-gateway.md)
 - [Voids in any order](decisions/voids.md)
+- [An acked amount falls only on positive evidence](decisions/acked-amounts-need-evidence.md)
+- [Disputed clocks](decisions/disputed-clocks.md)
+- [A lane's clock](decisions/lane-clock.md)
+- [Log mark](decisions/log-mark.md)
+- [A recovery keeps the booking of prompt voids](decisions/prompt-voids-keep-their-booking.md)
+- [A lane's line is judged at its confirmation](decisions/verdict-at-confirmation.md)
 
 ### Coverage
 
@@ -138,6 +152,8 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [A downtime and a first day are exact only on evidence](decisions/downtime-and-first-day.md)
 - [No lost sale without a gap](decisions/gateway-coverage.md)
 - [Unverified days in answers](decisions/unverified-in-answers.md)
+- [Outboxes keep the gateway's doubts](decisions/doubts-in-outboxes.md)
+- [Lanes prove only what they deliver](decisions/sources-outside-lanes.md)
 
 ### Privacy
 
@@ -154,6 +170,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Shopper hashes: a key that stays in the store, and one hash a person](decisions/shopper-key.md)
 - [Small-cell suppression and differencing across releases](decisions/small-cell-suppression.md)
 - [A weekly breakdown, and where its cells live](decisions/weekly-breakdown.md)
+- [How often a remote caller can compare control totals](decisions/remote-comparisons.md)
 
 ### Access and certificates
 
@@ -163,6 +180,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Analysts' own store lists](decisions/store-lists.md)
 - [Single sign-on](decisions/single-sign-on.md)
 - [What a token sees, and where it goes](decisions/token-confinement.md)
+- [Which tokens a revoked name ends](decisions/user-aliases.md)
 
 ### Dashboard, exports and estimates
 
@@ -190,6 +208,8 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Import speed](decisions/import-speed.md)
 - [Importing till exports](decisions/import.md)
 - [Reading files that tills are still writing](decisions/watched-files.md)
+- [An id proves identity only among ids of one origin](decisions/derived-ids.md)
+- [Each watched byte is saved, pending or a gap, across restarts](decisions/watched-file-state.md)
 
 ### Benchmarks and figures
 
