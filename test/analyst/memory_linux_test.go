@@ -67,6 +67,7 @@ func (g requestGenerator) drawRequest() (method, path string, body any) {
 
 func TestRandomRequestsAtTheLimitsStayWithinMemory(t *testing.T) {
 	const clientCount, requestsPerClient = 48, 3
+	t.Setenv("GOMAXPROCS", "16") // The aggregator has a scanner for each processor, on any machine.
 	cluster := startWideChain(t)
 	var storeIDs, listIDs []string
 	for index := range largeChainStoreCount {

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"time"
 
@@ -59,6 +60,17 @@ func (r *Reservation) AddBytes(byteCount int) {
 // CheckMemory returns a refusal if the request must stop because the node is over its limit.
 func (r *Reservation) CheckMemory() error { return r.checkMemory(SmallRequestBytes) }
 
+// tooLargeError is the refusal of a request that no idle node has the memory for.
+type tooLargeError struct{ error }
+
+func (e tooLargeError) Unwrap() error { return e.error }
+
+// IsRequestTooLarge reports whether err concerns the memory of the whole request, whichever of its parts has met it.
+func IsRequestTooLarge(err error) bool {
+	_, isTooLarge := errors.AsType[tooLargeError](err)
+	return isTooLarge
+}
+
 // checkMemory lets the request use the last fifth of the node's memory if it holds at most smallBytes.
 func (r *Reservation) checkMemory(smallBytes int) error {
 	b := r.budget
@@ -72,8 +84,8 @@ func (r *Reservation) checkMemory(smallBytes int) error {
 		return nil
 	}
 	if limit := int(b.maxBytes / 5 * 4); r.usedBytes > max(limit, smallBytes) { // An idle node would refuse it too.
-		return refusal.New(refusal.TooManyRows, "the request needs more than this aggregator's limit of %d MiB; "+
-			"ask for fewer rows, columns or queries", limit>>20)
+		return tooLargeError{refusal.New(refusal.TooManyRows,
+			"the request needs more than this aggregator's limit of %d MiB; ask for fewer rows, columns or queries", limit>>20)}
 	}
 	return b.shedForMemory(r.class)
 }

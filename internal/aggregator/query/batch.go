@@ -309,7 +309,8 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 		}
 	})
 	for _, entry := range entries {
-		if entry.err != nil && !isQueryError(entry.err) { // The node is busy, so another one should get the whole batch.
+		// Memory is the whole batch's. If the node is only busy, another one should get it.
+		if entry.err != nil && (!isQueryError(entry.err) || budget.IsRequestTooLarge(entry.err)) {
 			return entry.err
 		}
 	}

@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -62,6 +63,8 @@ type Scanner struct {
 	// cohorts is empty, or has the stores of the step other than those of newParts.
 	cohorts  sums.CohortSet
 	newParts []scanPartition
+	// vectorBytes is what reserveVectors has reserved.
+	vectorBytes int
 }
 
 var vectorPool = sync.Pool{New: func() any { return new(sums.Vector) }}
@@ -84,8 +87,31 @@ func (s *Scanner) GetTable(position int) *Table { return s.writers[position].tab
 // Close recycles the scanner's buffers. Its tables stay valid.
 func (s *Scanner) Close() {
 	s.reader.Close()
+	if s.vectorBytes > 0 { // In the pool, large vectors would outlive their reservation.
+		s.memories[0].request.AddBytes(-s.vectorBytes)
+		s.vector, s.spare = nil, nil
+		return
+	}
 	vectorPool.Put(s.vector)
 	vectorPool.Put(s.spare)
+}
+
+// reserveVectors precedes a step. Its vectors have each column of each lane, which under sums.ByStore is every store of
+// a shard. Small ones need no reservation, since the permits bound the number of scanners.
+func (s *Scanner) reserveVectors() error {
+	const maxUnreservedBytes = 1 << 20
+	byteCount := 8 * s.laneCount * s.columns.Width * bits.OnesCount8(uint8(s.measures))
+	if len(s.counted.offsets) > 0 {
+		byteCount *= 2
+	}
+	if byteCount <= max(maxUnreservedBytes, s.vectorBytes) {
+		return nil
+	}
+	err := s.memories[0].request.ReserveAllocation(byteCount - s.vectorBytes)
+	if err == nil {
+		s.vectorBytes = byteCount
+	}
+	return err
 }
 
 // maxVectorLength keeps the vector of sums.ByDay in the L2 cache.
@@ -133,6 +159,9 @@ func (s *Scanner) runSteps(t *Task) error {
 			sums.ByDayAndSlot: days.CountDays() * sums.SlotCount,
 			sums.ByStore:      t.parts[0].input.Stores.StoreCount,
 		}[t.axis]
+		if err := s.reserveVectors(); err != nil {
+			return err
+		}
 		if t.axis == sums.ByStore {
 			s.lanes = append(s.lanes[:0], t.parts[0].Stores...)
 		} else {
