@@ -77,7 +77,9 @@ type JournalRequest struct {
 	Path     string
 	Position JournalPosition
 	State    JournalState
-	Now      time.Time
+	// OpenSince, unless it is zero, exempts the receipts from that time on from JournalIdle.
+	OpenSince time.Time
+	Now       time.Time
 	// StepBytes bounds the new text of one read. The default is 16 MiB.
 	StepBytes int64
 	// IsLegacy makes MayGrow what it was in release 0.5.0, which read a file whole, and knew only the lanes in ids.
@@ -127,8 +129,11 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 	}
 	i.rejectImplausibleDates(request.Now, true)
 	journal.Receipts, journal.HasPartialRecord = i.listJournalReceipts(p, request.Now), p.hasPartialRecord || w.isCut
-	if p.mayGrow {
+	if p.mayGrow || p.source.Rows != nil && request.State == JournalIdle && !request.OpenSince.IsZero() {
 		markGrowingReceipts(journal.Receipts, request.IsLegacy)
+		for index, r := range journal.Receipts {
+			journal.Receipts[index].MayGrow = r.MayGrow && (p.mayGrow || !r.Time.Before(request.OpenSince))
+		}
 	}
 	return journal, journal.advancePosition(p, request.StepBytes)
 }
@@ -278,11 +283,8 @@ func (j *Journal) advancePosition(p *parsedWindow, stepBytes int64) error {
 	next.HasSeconds = next.HasSeconds || slices.ContainsFunc(j.Receipts, func(r JournalReceipt) bool {
 		return r.RejectionCode == "" && !mapping.IsWholeMinute(r.Time)
 	})
-	j.Receipts = slices.DeleteFunc(j.Receipts, func(r JournalReceipt) bool {
-		return !slices.ContainsFunc(r.records, func(record journalRecord) bool {
-			return record.end > p.newIndex || containsOffset(previous.Unsaved, p.getRange(record.start, record.end)[0])
-		})
-	})
+	next.Evidence = p.listEvidence(j.Receipts, previous)
+	j.Receipts = slices.DeleteFunc(j.Receipts, func(r JournalReceipt) bool { return !p.isNewOrKept(r, previous.Unsaved) })
 	var unsaved []ByteRange
 	findLine := p.newLineFinder()
 	for _, r := range sortByPosition(j.Receipts) {
@@ -295,7 +297,7 @@ func (j *Journal) advancePosition(p *parsedWindow, stepBytes int64) error {
 		}
 	}
 	next.Unsaved = mergeRanges(unsaved)
-	next.Context = p.addHeaders(mergeRanges(next.Unsaved, []ByteRange{{contextStart, next.End}}))
+	next.Context = p.addHeaders(mergeRanges(next.Unsaved, next.Evidence, []ByteRange{{contextStart, next.End}}))
 	byteCount := int64(0)
 	for _, kept := range next.Context {
 		byteCount += kept[1] - kept[0]

@@ -200,6 +200,29 @@ func (p *parsedWindow) findContextStart(end, contextBytes int64) int64 {
 	return start
 }
 
+// listEvidence returns the rows of those of receipts that prove a convention. One that is only in the last bytes of
+// the context can lack its first rows, and proves nothing.
+func (p *parsedWindow) listEvidence(receipts []JournalReceipt, previous JournalPosition) (ranges []ByteRange) {
+	for _, r := range receipts {
+		isProof := r.RejectionCode == "" && slices.ContainsFunc(r.records, func(record journalRecord) bool {
+			return slices.Contains(p.source.EvidenceLines, record.Line)
+		})
+		if isProof && (p.isNewOrKept(r, previous.Unsaved) || p.isNewOrKept(r, previous.Evidence)) {
+			for _, record := range r.records {
+				ranges = append(ranges, p.getRange(record.start, record.end))
+			}
+		}
+	}
+	return mergeRanges(ranges)
+}
+
+// isNewOrKept reports whether a record of r follows the position of the window, or is in kept.
+func (p *parsedWindow) isNewOrKept(r JournalReceipt, kept []ByteRange) bool {
+	return slices.ContainsFunc(r.records, func(record journalRecord) bool {
+		return record.end > p.newIndex || containsOffset(kept, p.getRange(record.start, record.end)[0])
+	})
+}
+
 // addHeaders returns ranges with the CSV header of each of their rows, and the last header.
 func (p *parsedWindow) addHeaders(ranges []ByteRange) []ByteRange {
 	var headers []ByteRange

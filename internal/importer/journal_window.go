@@ -1,7 +1,8 @@
 package importer
 
 // A journal is read in windows of bounded size. A window has the text that follows a JournalPosition, and before it
-// the earlier rows that the readers need: the header, the unsaved receipts, and the last contextBytes.
+// the earlier rows that the readers need: the header, the unsaved receipts, those that prove a convention, and the
+// last contextBytes.
 
 import (
 	"bufio"
@@ -47,6 +48,8 @@ type JournalPosition struct {
 	// Context has the text that the next window repeats. It includes Unsaved, the rows of receipts that it lists again.
 	Context []ByteRange `json:"context,omitzero"`
 	Unsaved []ByteRange `json:"unsaved,omitzero"`
+	// Evidence is in Context too. It has the receipts that prove the till's conventions.
+	Evidence []ByteRange `json:"evidence,omitzero"`
 	// Header is the last CSV header or the XML declaration, and HeaderLine the line of the first CSV header.
 	Header     []byte `json:"header,omitzero"`
 	HeaderLine int    `json:"header_line,omitzero"`

@@ -41,6 +41,8 @@ type csvReceipt struct {
 	section int
 	// firstRowType is the value of a type column that only the first row fills.
 	firstRowType string
+	// showsEqualRows is set if it has equal rows that no overlap of exports explains.
+	showsEqualRows bool
 }
 
 // extendTimes makes the receipt include a row at instant. plainInstant is instant without the mapping's time_zone.
@@ -177,6 +179,9 @@ func (r *csvReader) finishExport() {
 		if r.Mapping.Fractions == mapping.FractionsShare {
 			c.JoinShares()
 		}
+	}
+	if r.IsJournal {
+		r.EvidenceLines = r.listEvidenceLines()
 	}
 	discountSign := cmp.Or(r.Mapping.DiscountSign, inferDiscountSign(receipts))
 	signCoupons(receipts, r.Mapping.DiscountSign)

@@ -28,6 +28,8 @@ type csvReader struct {
 	getSeparator func() string
 	// getAgreedSeparator is "" too unless the whole file agrees.
 	getAgreedSeparator func() (separator string, isProven bool)
+	// separatorProofLine is the first line that has proven that separator, and scannedLine the last of scanFields.
+	separatorProofLine, scannedLine int
 	// hasOriginalTimes reports whether columns.original_date has times of day, so that midnight is one too.
 	hasOriginalTimes func() bool
 	// getMinWidths returns the fewest fields that a row with a time has, by section.
@@ -115,6 +117,7 @@ func (r *csvReader) addJournalRow(row receipt.Row) {
 func (r *csvReader) scanFields(columns []mapping.Column, visit func(field string) bool) {
 	rows, err := openTable(r.OpenText(), &r.names)
 	for err == nil {
+		r.scannedLine = rows.line
 		for _, c := range columns {
 			if rows.fields[c] != "" && !visit(rows.fields[c]) {
 				return
@@ -156,6 +159,7 @@ func (r *csvReader) findAgreedSeparator() (string, bool) {
 	r.scanFields(mapping.NumberColumns, func(field string) bool {
 		if shown := mapping.InferSeparator(field); shown != "" && strings.TrimLeft(field, "-0123456789") != shown+"0" {
 			isProven, isContradicted = true, shown != separator
+			r.separatorProofLine = cmp.Or(r.separatorProofLine, r.scannedLine)
 		}
 		return !isContradicted
 	})

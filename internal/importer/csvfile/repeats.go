@@ -154,7 +154,7 @@ func (e *csvExport) rejectEqualRows() {
 		}
 		hasEqualRows, isSmallOverlap := c.hasEqualRows(lastIndexes)
 		if !isSmallOverlap {
-			isUsual = isUsual || hasEqualRows
+			isUsual, c.showsEqualRows = isUsual || hasEqualRows, hasEqualRows
 			continue
 		}
 		subtotalCents, hasSubtotal := c.totals[mapping.ColumnSubtotal]
@@ -164,7 +164,7 @@ func (e *csvExport) rejectEqualRows() {
 		case !hasSubtotal:
 			ambiguousReceipts = append(ambiguousReceipts, c)
 		case 2*mapping.GetMagnitude(subtotalCents) > itemCents:
-			isUsual = true
+			isUsual, c.showsEqualRows = true, true
 		case c.firstRowType != "": // Its first row is repeated.
 			c.SetError(errEqualRows)
 		default:

@@ -42,8 +42,9 @@ type Source struct {
 	HasCalendarDates bool
 	// IsJournal is set for a part of a watched file. No one will correct it, so a malformed record is rejected alone.
 	IsJournal bool
-	// Rows is set only for a CSV journal.
-	Rows []Row
+	// Rows is set only for a CSV journal, as is EvidenceLines, whose receipts prove the till's conventions.
+	Rows          []Row
+	EvidenceLines []int
 
 	Entries    []*Entry
 	Rejections []RejectedRecord

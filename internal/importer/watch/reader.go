@@ -53,7 +53,7 @@ func (w *Watcher) advanceFile(ctx context.Context, file *watchedFile) error {
 		file.IsRotated = false
 		return nil
 	}
-	state, unsaved := w.getJournalState(file), file.Pending.join(file.Unreadable)
+	state, unsaved := w.getReadState(file), file.Pending.join(file.Unreadable)
 	mayReadOtherwise := state != file.readState || file.readRevision != w.Options.Catalog.Revision
 	if !file.Unread.isEmpty() || !unsaved.isEmpty() && mayReadOtherwise {
 		start := time.Now()
@@ -70,7 +70,7 @@ func (w *Watcher) advanceFile(ctx context.Context, file *watchedFile) error {
 		}
 		state, unsaved = file.readState, file.Pending.join(file.Unreadable)
 	}
-	if state == importer.JournalGrowing || state == importer.JournalIdle && !unsaved.isEmpty() {
+	if state.JournalState == importer.JournalGrowing || state.JournalState == importer.JournalIdle && !unsaved.isEmpty() {
 		return nil
 	}
 	if err := w.reportGap(unsaved, cmp.Or(file.problem, errors.New(file.Status.Name+" is cut")).Error()); err != nil {
@@ -101,14 +101,30 @@ func (w *Watcher) applyMapping(file *watchedFile) {
 	file.Mapping, file.isChanged = w.mappingHash, true
 }
 
+// readState says which receipts of a file have ended. openSince is that of importer.JournalRequest.
+type readState struct {
+	importer.JournalState
+	openSince time.Time
+}
+
+// getReadState lets a close end the receipts of its day, and no later ones.
+func (w *Watcher) getReadState(file *watchedFile) readState {
+	state, dayEnd := w.getJournalState(file), w.getClosingEnd(file.Pending)
+	switch {
+	case state != importer.JournalGrowing, dayEnd.IsZero(), w.getIdleTime(file) < rotationDelay, !file.Unread.isEmpty():
+		return readState{JournalState: state}
+	case file.Pending.Last.Before(dayEnd):
+		return readState{JournalState: importer.JournalIdle}
+	}
+	return readState{importer.JournalIdle, dayEnd}
+}
+
 // getJournalState takes a file for idle once no till can still be writing a receipt: the close of its day is near.
 func (w *Watcher) getJournalState(file *watchedFile) importer.JournalState {
 	idleTime := w.getIdleTime(file)
 	switch {
 	case file.IsFinished, idleTime >= max(gapDelay, w.IdleTimeout), file.IsRotated && idleTime >= rotationDelay:
 		return importer.JournalClosed
-	case idleTime >= rotationDelay && file.Unread.isEmpty() && w.isClosing(file.Pending):
-		return importer.JournalIdle
 	case idleTime < cmp.Or(w.IdleTimeout, dayEndMargin), w.IdleTimeout == 0 && !file.Unread.isEmpty():
 		return importer.JournalGrowing
 	case w.IdleTimeout != 0, file.Pending.isEmpty():
@@ -123,18 +139,18 @@ func (w *Watcher) getJournalState(file *watchedFile) importer.JournalState {
 }
 
 func (w *Watcher) readJournal(
-	ctx context.Context, file *watchedFile, state importer.JournalState,
+	ctx context.Context, file *watchedFile, state readState,
 ) (journal importer.Journal, err error) {
 	isLegacy := file.LegacySize > 0 && !file.IsFinished
 	if isLegacy {
-		state = importer.JournalGrowing
+		state = readState{JournalState: importer.JournalGrowing}
 	}
 	size := cmp.Or(file.LegacySize, file.Status.Size)
 	err = w.withHandle(file, func(handle *os.File) error {
 		input := io.NewSectionReader(handle, 0, size)
 		journal, err = importer.ReadJournal(ctx, input, importer.JournalRequest{
 			Options: w.Options, Path: file.Status.Name, Position: file.Position, Now: w.state.StoreTime,
-			State: state, StepBytes: w.stepBytes, IsLegacy: isLegacy,
+			State: state.JournalState, OpenSince: state.openSince, StepBytes: w.stepBytes, IsLegacy: isLegacy,
 		})
 		if info, statError := handle.Stat(); statError == nil && info.Size() < size {
 			return fs.ErrNotExist // It has been truncated since the listing.
@@ -145,12 +161,12 @@ func (w *Watcher) readJournal(
 }
 
 // readFile saves the whole receipts of the next part of file.
-func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state importer.JournalState) error {
+func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readState) error {
 	journal, err := w.readJournal(ctx, file, state)
 	if errors.Is(err, importer.ErrJournalReplaced) {
 		file.Unread = file.Unread.include(w.previousListingTime, w.sink.GetTime()) // It can follow the listing.
 		w.loseContent(file, file.readStatus, true)
-		state = importer.JournalGrowing
+		state = readState{JournalState: importer.JournalGrowing}
 		journal, err = w.readJournal(ctx, file, state)
 	}
 	if ctx.Err() != nil {

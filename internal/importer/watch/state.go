@@ -101,7 +101,7 @@ type watchedFile struct {
 	listed listedFile
 	// readStatus, readState and readRevision describe the last read, and filledAt is when it first found a record.
 	readStatus           fileStatus
-	readState            importer.JournalState
+	readState            readState
 	readRevision         uint64
 	filledAt, nextReadAt time.Time
 	// idleTime preceded the first change since that read. isInterrupted is set if the lister has missed time since.

@@ -91,9 +91,12 @@ func (w *Watcher) FlushDay(ctx context.Context, day cell.Day) error {
 	}
 }
 
-// isClosing reports whether a till is closing the last day of pending.
-func (w *Watcher) isClosing(pending period) bool {
+// getClosingEnd returns the end of the day that a till is closing, or the zero time unless pending starts before it.
+func (w *Watcher) getClosingEnd(pending period) time.Time {
 	request := w.closeRequest.Load()
-	return request != nil && time.Since(request.requestedAt) < closeRequestDuration && !pending.isEmpty() &&
-		pending.Last.Before(request.dayEnd)
+	if request == nil || time.Since(request.requestedAt) >= closeRequestDuration || pending.isEmpty() ||
+		!pending.First.Before(request.dayEnd) {
+		return time.Time{}
+	}
+	return request.dayEnd
 }

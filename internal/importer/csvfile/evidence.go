@@ -1,0 +1,45 @@
+package csvfile
+
+// A journal is read in windows, and a convention of its till can be proven far before the row that depends on it.
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
+)
+
+// conventionProofs has what the rules that need the whole file look for in a receipt.
+var conventionProofs = []func(c *csvReceipt) bool{
+	func(c *csvReceipt) bool { return c.showsEqualRows },
+	func(c *csvReceipt) bool { return c.GetReturnSign() < 0 },
+	func(c *csvReceipt) bool { return c.getPlainSign(mapping.KindDiscount) < 0 },
+	func(c *csvReceipt) bool { return c.getPlainSign(mapping.KindDiscount) > 0 },
+	func(c *csvReceipt) bool { return c.getPlainSign(mapping.KindCoupon) < 0 },
+	func(c *csvReceipt) bool { return c.getPlainSign(mapping.KindCoupon) > 0 },
+	func(c *csvReceipt) bool {
+		return slices.ContainsFunc(c.Lines, func(line receipt.TillLine) bool { return mapping.GetMagnitude(line.Units) > 1 })
+	},
+}
+
+// getPlainSign returns the sign of the lines of kind, or 0 for a receipt with a return.
+func (c *csvReceipt) getPlainSign(kind mapping.LineKind) int64 {
+	if c.HasKind(mapping.KindReturn) {
+		return 0
+	}
+	return mapping.GetSign(c.SumKinds(kind))
+}
+
+// listEvidenceLines returns a line of the first receipt that proves each convention.
+func (r *csvReader) listEvidenceLines() (fileLines []int) {
+	for _, isProof := range conventionProofs {
+		index := slices.IndexFunc(r.export.receipts, func(c *csvReceipt) bool { return c.Err == nil && isProof(c) })
+		if index >= 0 {
+			fileLines = append(fileLines, r.export.receipts[index].FileLines[0])
+		}
+	}
+	if separator, _ := r.getAgreedSeparator(); separator != "" && r.separatorProofLine > 0 {
+		fileLines = append(fileLines, r.separatorProofLine)
+	}
+	return fileLines
+}
