@@ -20,6 +20,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
@@ -175,6 +176,13 @@ func readWindow(
 		err = nil
 	}
 	return w, err
+}
+
+// CheckJournalPrefix returns ErrJournalReplaced unless input starts with the text of a JournalPosition with end and
+// hash. fileMapping may be nil.
+func CheckJournalPrefix(input io.Reader, fileMapping *mapping.Mapping, end int64, hash uint64) error {
+	_, err := readWindow(input, cmp.Or(fileMapping, &mapping.Mapping{}).Encoding, JournalPosition{End: end, Hash: hash}, 0)
+	return err
 }
 
 // startsFile reports whether the window has all of the file before its end.

@@ -1,22 +1,26 @@
 package watch
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/htmlindex"
 )
 
+// encodeText takes an empty encodingName for UTF-8.
+func (f *fixture) encodeText(encodingName, text string) string {
+	encoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
+	f.requireSuccess(err)
+	encoded, err := encoding.NewEncoder().String(text)
+	f.requireSuccess(err)
+	return encoded
+}
+
 func TestUTF16JournalNeedsNoByteOrderMark(t *testing.T) {
 	for _, name := range []string{"utf-16le", "utf-16be"} {
 		runFixture(t, func(f *fixture) {
-			encoding, err := htmlindex.Get(name)
-			f.requireSuccess(err)
-			encodeText := func(text string) string {
-				encoded, err := encoding.NewEncoder().String(strings.ReplaceAll(text, "\n", "\r\n"))
-				f.requireSuccess(err)
-				return encoded
-			}
+			encodeText := func(text string) string { return f.encodeText(name, strings.ReplaceAll(text, "\n", "\r\n")) }
 			f.appendText(".mapping", "encoding: "+name)
 			f.appendText("journal", encodeText(header+formatRows(1, 2, 3)))
 			f.startWatcher()

@@ -60,7 +60,9 @@ type history struct {
 	format, prolog string
 	// hasFaults allows the steps after which the watcher may need a gap.
 	hasFaults bool
-	receipts  []historyReceipt
+	// csvEncoding, unless it is empty, is that of a CSV till that may also omit its header after a truncation.
+	csvEncoding string
+	receipts    []historyReceipt
 	// openRecords has what each lane has yet to write of its receipt, and remainder the rest of a record.
 	openRecords [2][]string
 	remainder   string
@@ -89,14 +91,14 @@ func (h *history) appendRecord() {
 		// What remains of a shorter one after a tear would be part of the next row's lane, and show nothing.
 		length = 2 + h.random.IntN(length-3)
 	}
-	h.appendText("journal", h.remainder+record[:length])
+	h.appendText("journal", h.encodeText(h.csvEncoding, h.remainder+record[:length]))
 	h.openRecords[lane], h.remainder = h.openRecords[lane][1:], record[length:]
 	h.hasReceipt = h.hasReceipt || length == len(record)
 }
 
 func (h *history) endReceipts() {
 	if text := h.remainder + strings.Join(slices.Concat(h.openRecords[:]...), ""); text != "" {
-		h.appendText("journal", text)
+		h.appendText("journal", h.encodeText(h.csvEncoding, text))
 	}
 	h.remainder, h.openRecords = "", [2][]string{}
 }
@@ -107,7 +109,7 @@ func (h *history) createName() string {
 }
 
 func (h *history) restartJournal(text string) {
-	h.writeText("journal", text)
+	h.writeText("journal", h.encodeText(h.csvEncoding, text))
 	h.stampTimes(".")
 	h.isObserved, h.hasReceipt = false, false
 }
@@ -150,8 +152,14 @@ func (h *history) rotateJournal() {
 	h.restartJournal(prolog)
 }
 
-// hasReadHeader reports whether the till may leave out the next header. A copy of a CSV file without one is unreadable.
-func (h *history) hasReadHeader() bool { return h.hasFaults || h.format != "csv" }
+// hasReadHeader reports whether the till may leave out the next header.
+func (h *history) hasReadHeader() bool {
+	return h.hasFaults || h.format != "csv" || h.csvEncoding != ""
+}
+
+func (h *history) writeMapping(edit string) {
+	h.writeText(".mapping", fmt.Sprintf("%sencoding: %q\n%s", mappingText, h.csvEncoding, edit))
+}
 
 func (h *history) stopRelay(kills bool) {
 	if h.isRunning && kills {
@@ -174,7 +182,7 @@ func (h *history) editMapping() {
 		edits = append(edits, "receipt_scope: day\n", "receipt_scope: store\n", "receipt_scope: time\n")
 	}
 	h.stopRelay(false)
-	h.writeText(".mapping", mappingText+edits[h.random.IntN(len(edits))])
+	h.writeMapping(edits[h.random.IntN(len(edits))])
 	h.startRelay()
 }
 
@@ -281,9 +289,13 @@ func (h *history) checkReceipts() error {
 	return nil
 }
 
-func runHistory(f *fixture, seed uint64, hasFaults bool) {
-	h := &history{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), hasFaults: hasFaults}
+func runHistory(f *fixture, seed uint64, profile string) {
+	h := &history{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), hasFaults: profile == "faults"}
 	h.format = []string{"csv", "jsonl", "poslog"}[seed%3]
+	if profile == "encodings" {
+		h.format, h.csvEncoding = "csv", []string{"utf-8", "utf-16le", "utf-16be"}[seed%3]
+		h.writeMapping("")
+	}
 	h.prolog = map[string]string{"csv": header, "poslog": "<?xml version=\"1.0\"?>\n<POSLog>\n"}[h.format]
 	h.idleTimeout, h.stepBytes = 0, []int64{0, 1500}[h.random.IntN(2)]
 	h.restartJournal(h.prolog)
@@ -308,11 +320,11 @@ func runHistory(f *fixture, seed uint64, hasFaults bool) {
 }
 
 func TestEachReceiptCountsOnceOrItsDayIsAGap(t *testing.T) {
-	for _, hasFaults := range []bool{false, true} {
+	for _, profile := range []string{"plain", "faults", "encodings"} {
 		for seed := range uint64(*historyCount) {
-			t.Run(fmt.Sprintf("faults=%t/seed=%d", hasFaults, seed), func(t *testing.T) {
+			t.Run(fmt.Sprintf("%s/seed=%d", profile, seed), func(t *testing.T) {
 				t.Parallel()
-				runFixture(t, func(f *fixture) { runHistory(f, seed, hasFaults) })
+				runFixture(t, func(f *fixture) { runHistory(f, seed, profile) })
 			})
 		}
 	}

@@ -126,6 +126,7 @@ func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool
 	if !lost.isEmpty() {
 		w.losses = append(w.losses, lost)
 	}
+	w.addFormerContent(file.fileRecord)
 	file.fileRecord = fileRecord{
 		Status: file.Status, Position: file.Position.Truncate(), Unread: file.Unread, ListedAt: file.ListedAt,
 		WrittenAt: file.WrittenAt, Mapping: w.mappingHash, IsAppended: file.IsAppended, IsRotated: file.IsRotated,

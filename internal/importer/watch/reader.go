@@ -49,6 +49,9 @@ func (w *Watcher) withHandle(file *watchedFile, use func(*os.File) error) error 
 // only the errors of saving. Those of the content go to file.problem.
 func (w *Watcher) advanceFile(ctx context.Context, file *watchedFile) error {
 	w.applyMapping(file)
+	if file.IsFinished && file.HasReadError && file.readRevision != w.Options.Catalog.Revision {
+		file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
+	}
 	if file.IsFinished && file.Unread.isEmpty() {
 		file.IsRotated = false
 		return nil
@@ -169,6 +172,9 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 		state = readState{JournalState: importer.JournalGrowing}
 		journal, err = w.readJournal(ctx, file, state)
 	}
+	if err != nil && ctx.Err() == nil && w.inheritHeader(file) {
+		journal, err = w.readJournal(ctx, file, state)
+	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrClosed) { // The next listing shows what has happened.
@@ -177,6 +183,7 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 		return nil
 	}
 	before := file.fileRecord
+	file.HasReadError = err != nil
 	if err != nil {
 		w.noteUnreadable(file, err)
 	} else {
@@ -195,7 +202,7 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 	default:
 		file.Unread = period{}
 		if file.InitialEnd < 0 && err == nil {
-			file.InitialEnd, file.isChanged = file.Position.End, true
+			file.InitialEnd, file.InitialHash, file.isChanged = file.Position.End, file.Position.Hash, true
 		}
 	}
 	if file.IsFinished { // The same bytes are saved or a gap already.
@@ -212,8 +219,12 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 // lane claims no time before that listing, so their days are exact only if an import or an earlier outbox had them.
 func (w *Watcher) omitHistory(file *watchedFile, journal *importer.Journal) {
 	count, windowStart := len(journal.Receipts), w.state.StoreTime.AddDate(0, 0, -w.Options.Catalog.CorrectionWindowDays)
+	isTooOld := func(r importer.JournalReceipt) bool { return r.Time.Before(windowStart) }
+	if file.InitialEnd == 0 && slices.ContainsFunc(journal.Receipts, isTooOld) {
+		w.inheritInitialEnd(file)
+	}
 	journal.Receipts = slices.DeleteFunc(journal.Receipts, func(r importer.JournalReceipt) bool {
-		return (file.InitialEnd < 0 || r.Offset < file.InitialEnd) && r.Time.Before(windowStart)
+		return (file.InitialEnd < 0 || r.Offset < file.InitialEnd) && isTooOld(r)
 	})
 	if file.InitialEnd < 0 && len(journal.Receipts) < count {
 		w.Logger.Warn("a file has receipts from before the correction window, which only storesum import records",

@@ -84,14 +84,17 @@ type fileRecord struct {
 	// LegacySize is the number of bytes whose whole receipts release 0.5.0 has saved, until they are fingerprinted.
 	LegacySize int64 `json:"legacy_size,omitzero"`
 	// InitialEnd follows the text that the file had before the lane's outbox was created, or is -1 until that is read.
-	InitialEnd int64 `json:"initial_end,omitzero"`
+	// InitialHash is that of this text.
+	InitialEnd  int64  `json:"initial_end,omitzero"`
+	InitialHash uint64 `json:"initial_hash,omitzero"`
 	// IsFinished is set if each byte is saved or a gap, and IsRotated from a rename or a removal until then.
 	IsFinished bool `json:"is_finished,omitzero"`
 	IsRotated  bool `json:"is_rotated,omitzero"`
 	// IsAppended is set once the file has grown long after its first bytes, so that a till may append at any time.
 	IsAppended bool `json:"is_appended,omitzero"`
-	// HasGap is set if a corrected mapping may save more of the file.
-	HasGap bool `json:"has_gap,omitzero"`
+	// HasGap is set if a corrected mapping may save more of the file, and HasReadError if a corrected catalog may too.
+	HasGap       bool `json:"has_gap,omitzero"`
+	HasReadError bool `json:"has_read_error,omitzero"`
 }
 
 // watchedFile is a fileRecord with what only this process knows.

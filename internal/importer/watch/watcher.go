@@ -73,6 +73,7 @@ type Watcher struct {
 	files                         map[fileID]*watchedFile
 	losses                        []loss
 	markers                       markerIndex
+	formerContents                []formerContent
 	legacyAnnotations             map[string][]byte
 	obsoleteAnnotations           map[string]bool
 	// savedListingAt is when the last listing was made whose processing met no error.

@@ -1,0 +1,11 @@
+# An ignored file makes a relay's downtime a gap (open)
+
+**Found by** an independent tester (a model), before the release of the rewritten watcher.
+
+**Symptom.** A dot file, or one outside the pattern, is created while the relay is down. That day and the one before get `rejected_transactions`, although no journal has changed.
+
+**Cause.** The directory's time has changed and no watched name has, which is also all that a journal leaves that came and went.
+
+**Why it is open.** A hash of all names would explain the time, but then a till's lock file at each boot would hide every journal that passes during the downtime, on an exact day. A false gap is the smaller harm, and control totals end it. A fix needs evidence of what has left the directory.
+
+**Test.** `watch.TestIgnoredFileMakesNoDowntimeAGap`, marked as a known bug.
