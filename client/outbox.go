@@ -15,7 +15,7 @@ import (
 // maxTransactionBytes is a gateway's limit for the JSON of one transaction.
 const maxTransactionBytes = 1 << 20
 
-// ErrOutboxFull reports that OutboxConfig.MaxBytes, or the disk, is used up by transactions that no gateway has saved.
+// ErrOutboxFull reports that OutboxConfig.MaxBytes is used up by undelivered transactions, or that the disk is full.
 var ErrOutboxFull = outbox.ErrFull
 
 // OutboxConfig holds the parameters of OpenOutbox.
@@ -29,8 +29,8 @@ type OutboxConfig struct {
 	Gateways []*Gateway
 	// Key is at least 32 random bytes. It encrypts the transactions, with their shopper ids. Keep it outside Directory.
 	Key []byte
-	// MaxBytes bounds the directory. The default is 4 GiB. Delivered transactions are deleted early to stay within it,
-	// and when the disk is full.
+	// MaxBytes bounds the directory. The default is 4 GiB. Delivered transactions are deleted early to stay within it.
+	// A full disk deletes none, so set it below the disk's free space.
 	MaxBytes int64
 	// Retention is how long a delivered transaction stays, for a gateway that loses its disk. It should be three
 	// correction windows and 8 days. The default is 98 days.

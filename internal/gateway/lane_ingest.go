@@ -93,9 +93,9 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		member.lane.claimTime = time.UnixMilli(cursor.ClaimTime)
 		linkedIDs, err = e.ingestBatch(member, reading)
 		e.noteReplacedOutbox(cursor, header)
-		cursor = cursor.Advance(header, len(member.lines), reading.getLatest())
+		cursor = cursor.Advance(header, len(member.lines), reading.getClaimLimit())
 		if e.clock.reader != nil {
-			cursor = cursor.LimitClaim(reading.getLatest())
+			cursor = cursor.LimitClaim(reading.getClaimLimit())
 		}
 		e.uncoverSignOff(lanes.Cursors[header.Lane], cursor, reading.getLatest())
 		changed := laneCursors{Cursors: map[string]lane.Cursor{header.Lane: cursor}, ReplayStart: lanes.ReplayStart}
@@ -119,10 +119,13 @@ func (e *engine) buildLaneReply(cursor lane.Cursor, header lane.Header, reading 
 	reply.ChainID, reply.StoreID, reply.ChainRevision = e.catalog.ChainID, e.store.ID, e.catalog.Revision
 	reply.CorrectionWindowDays, reply.TillsRetry = e.catalog.CorrectionWindowDays, e.store.TillsRetry
 	reply.Time = reading.getLatest().UTC()
-	if e.clock.reader == nil {
+	switch {
+	case e.clock.reader == nil:
 		reply.Clock = lane.ManualClock
-	} else if reading.isConfirmed() {
+	case reading.isConfirmed() && e.clock.isRestartMeasured: // A second clock has agreed with this process's.
 		reply.Clock = lane.SystemClock
+	case reading.isConfirmed():
+		reply.Clock = lane.UnverifiedClock
 	}
 	return reply
 }
@@ -131,6 +134,21 @@ func (e *engine) buildLaneReply(cursor lane.Cursor, header lane.Header, reading 
 func (e *engine) limitLaneClaims(now time.Time) {
 	for id, cursor := range e.state.Lanes.Cursors {
 		e.state.Lanes.Cursors[id] = cursor.LimitClaim(now)
+	}
+}
+
+// getClaimLimit ignores a wall clock that nothing has confirmed, since a lane can share its error.
+func (r clockReading) getClaimLimit() time.Time { return maxTime(r.now, r.central) }
+
+// retractFutureClaims follows a step back of the trusted time. A lane may have had the same fast clock, and may not
+// report again.
+func (e *engine) retractFutureClaims() {
+	now := e.clock.readTime().getClaimLimit()
+	for id, cursor := range e.state.Lanes.Cursors {
+		if !cursor.IsSignedOff && time.UnixMilli(cursor.ClaimTime).Sub(now) > clockTolerance {
+			cursor.Spans, cursor.ClaimTime = lane.CutSpans(cursor.Spans, now.UnixMilli()), now.UnixMilli()
+			e.state.Lanes.Cursors[id], e.needsCheckpoint = cursor, true
+		}
 	}
 }
 

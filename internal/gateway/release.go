@@ -35,6 +35,7 @@ func (c foldableCells) GetDay(day cell.Day) ([]cell.Cell, error) {
 }
 
 func (e *engine) releaseIfDue() error {
+	e.retractFutureClaims()
 	if !e.buffer.IsRunDue(e.clock.readTime().now) {
 		return nil
 	}

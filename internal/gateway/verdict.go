@@ -22,6 +22,8 @@ const maxFutureTime = 24 * time.Hour
 type arrival struct {
 	clockReading
 	isHistory, isFromLane bool
+	// isClockUnchecked is set while no aggregator or operator has given this process a time.
+	isClockUnchecked bool
 	// windowEnd ends the correction window of a line without a confirmation. While clocks disagree, it is the earliest.
 	windowEnd  time.Time
 	windowDays int
@@ -47,6 +49,7 @@ func (e *engine) newArrival(member *batch, reading clockReading) *arrival {
 	arrived := &arrival{
 		clockReading: reading, isHistory: member.isHistory || member.isReplay, isFromLane: member.lane != nil,
 		windowEnd: reading.getEarliest(), windowDays: e.catalog.CorrectionWindowDays,
+		isClockUnchecked: e.clock.reader != nil && !e.clock.isRestartMeasured && e.clock.central.IsZero(),
 	}
 	if member.lane != nil {
 		arrived.windowEnd = minTime(arrived.windowEnd, member.lane.claimTime)
@@ -75,13 +78,17 @@ func (a *arrival) mayBeRepeated() bool { return a.isFromRelay && (a.isHistory ||
 
 func (a *arrival) hasConfirmation() bool { return a.confirmation.Time != 0 }
 
-// getVerdictClock returns the clocks by which the line is judged. No confirmation is later than its delivery.
+// getVerdictClock returns the clocks by which the line is judged. On each, no confirmation follows its delivery.
 func (a *arrival) getVerdictClock() clockReading {
 	if !a.hasConfirmation() {
 		return a.clockReading
 	}
-	confirmedAt := minTime(time.Unix(a.confirmation.Time, 0), a.getLatest())
-	return clockReading{confirmedAt, confirmedAt, confirmedAt}
+	confirmedAt := time.Unix(a.confirmation.Time, 0)
+	clock := clockReading{minTime(confirmedAt, a.now), minTime(confirmedAt, a.wall), minTime(confirmedAt, a.central)}
+	if a.isClockUnchecked { // It may be slow, and the confirmation is by the clock of another gateway.
+		clock.central = confirmedAt
+	}
+	return clock
 }
 
 // mayBeOfAnyAge reports whether the line is exempt from the correction window, and its arrival says nothing of its day.

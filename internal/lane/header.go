@@ -24,6 +24,8 @@ const (
 	Version = 2
 	// MaxDoubtsBytes bounds Header.Doubts and Reply.Doubts.
 	MaxDoubtsBytes = 2048
+	// ClockTolerance is the largest difference between two clocks that still counts as agreement.
+	ClockTolerance = 10 * time.Minute
 )
 
 // ClockKind says what Reply.Time is worth. It is empty if the gateway cannot confirm its own clock.
@@ -33,6 +35,8 @@ type ClockKind string
 const (
 	SystemClock ClockKind = "system"
 	ManualClock ClockKind = "manual"
+	// UnverifiedClock is a system clock with which no aggregator or operator has agreed since the gateway's start.
+	UnverifiedClock ClockKind = "unverified"
 )
 
 // Parameters lists the query parameters of a Header.

@@ -27,6 +27,12 @@ type clock struct {
 	gatewayTime, observedAt, observedWall time.Time
 	// openError is what openedWall lacked to the gateway's clock.
 	openError time.Duration
+	// isVerified is set once a second clock has agreed with that of a gateway that has replied.
+	isVerified bool
+	// isDisputed is set while the clock is unchecked, and the last reply's unverified clock has disagreed with it.
+	isDisputed bool
+	// replyLead is how far the last reply was ahead, if it has not set the clock and the clock is not verified.
+	replyLead time.Duration
 }
 
 // clockReading bounds the gateway's time. Its times differ after a forward step of the wall clock, which is either an
@@ -43,6 +49,11 @@ func newClock(getWall func() time.Time) *clock {
 func (c *clock) readTime() clockReading {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.computeReading()
+}
+
+// computeReading needs the mutex.
+func (c *clock) computeReading() clockReading {
 	wall := c.getWall().Round(0)
 	switch c.kind {
 	case lane.SystemClock:
@@ -54,12 +65,18 @@ func (c *clock) readTime() clockReading {
 	return clockReading{wall, wall, c.kind != ""}
 }
 
-// observeReply takes the time of a reply to a request that was sent at sentAt.
-func (c *clock) observeReply(reply lane.Reply, sentAt time.Time) {
+// observeReply takes the time of a reply to a request that was sent at sentAt, and reports whether it has.
+func (c *clock) observeReply(reply lane.Reply, sentAt time.Time) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, wall, gatewayTime := time.Now(), c.getWall().Round(0), reply.Time
-	openError := max(gatewayTime.Sub(wall), 0)
+	openError, own := max(gatewayTime.Sub(wall), 0), c.computeReading()
+	c.isVerified, c.isDisputed, c.replyLead = c.isVerified || reply.Clock == lane.SystemClock, false, 0
+	// If an unverified clock disagrees, either may be the wrong one.
+	if reply.Clock == lane.UnverifiedClock &&
+		max(own.earliest.Sub(gatewayTime), gatewayTime.Sub(own.latest)) <= lane.ClockTolerance {
+		reply.Clock = lane.SystemClock
+	}
 	switch reply.Clock {
 	case lane.SystemClock:
 		// A reply that was delayed, as by a pause of this process, does not set the clock back.
@@ -70,12 +87,32 @@ func (c *clock) observeReply(reply lane.Reply, sentAt time.Time) {
 		openError = gatewayTime.Add(-now.Sub(c.openedAt)).Sub(c.openedWall)
 	case lane.ManualClock:
 	default:
-		return
+		c.isDisputed = reply.Clock == lane.UnverifiedClock && !own.isChecked
+		if !c.isVerified { // The lane may share a wrong clock with the gateway that has set it.
+			c.replyLead = max(gatewayTime.Sub(own.latest), 0)
+		}
+		return false
 	}
 	if c.kind == "" {
 		c.openError = openError
 	}
 	c.kind, c.gatewayTime, c.observedAt, c.observedWall = reply.Clock, gatewayTime, now, wall
+	return true
+}
+
+// readConfirmationTime is readTime, with each time that a gateway may find to be the true one.
+func (c *clock) readConfirmationTime() clockReading {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reading := c.computeReading()
+	reading.latest = reading.latest.Add(c.replyLead)
+	return reading
+}
+
+func (c *clock) hasDispute() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isDisputed
 }
 
 // getUptime returns the longest time that may have passed since Open.
@@ -96,12 +133,12 @@ func (o *Outbox) GetTime() time.Time { return o.clock.readTime().earliest }
 // GetLatestTime is GetTime, plus the time for which the machine may have been suspended since the last reply.
 func (o *Outbox) GetLatestTime() time.Time { return o.clock.readTime().latest }
 
-// GetSharedTime returns the lane's time if a gateway with a system clock has recently confirmed it, and otherwise zero.
+// GetSharedTime returns the lane's time if a gateway with a verified clock has recently confirmed it, or zero.
 func (o *Outbox) GetSharedTime() time.Time {
 	reading := o.clock.readTime()
 	o.clock.mutex.Lock()
 	defer o.clock.mutex.Unlock()
-	if o.clock.kind != lane.SystemClock || reading.latest.Sub(o.clock.gatewayTime) > maxSharedAge {
+	if !o.clock.isVerified || reading.latest.Sub(o.clock.gatewayTime) > maxSharedAge {
 		return time.Time{}
 	}
 	return reading.earliest

@@ -21,7 +21,7 @@ func (o *Outbox) Commit() error {
 }
 
 // CommitIfPossible is Commit for changes that can wait for free space, since the next entry's commit includes them.
-// So a full disk never stops the delivery, which is what frees it.
+// So a full disk never stops the delivery.
 func (o *Outbox) CommitIfPossible() error {
 	if err := o.Commit(); !errors.Is(err, ErrFull) {
 		return err
@@ -61,7 +61,7 @@ func (o *Outbox) setFailure(err error) error {
 	return err
 }
 
-// commitStaged needs logMutex. On a full disk, it deletes delivered entries only for the sake of new ones.
+// commitStaged needs logMutex. On a full disk, it deletes entries only for the sake of new ones.
 func (o *Outbox) commitStaged(shouldRoll bool) error {
 	for {
 		entryCount, err := o.writeStaged(shouldRoll)
@@ -70,7 +70,7 @@ func (o *Outbox) commitStaged(shouldRoll bool) error {
 			return o.setFailure(err)
 		case entryCount == 0:
 			return fmt.Errorf("%w: %w", ErrFull, err)
-		case !o.freeDiskSpace():
+		case !o.freeDiskSpace(0):
 			return o.setFailure(err) // A receiver may have the staged entries, so their sequence numbers cannot be reused.
 		}
 	}

@@ -15,8 +15,8 @@ import (
 const (
 	// maxLateCount bounds state.LateConfirmations, well above one start a day for DefaultRetention.
 	maxLateCount = 256
-	// A clock that was unchecked for over maxUncheckedDuration extends the window of its lines.
-	maxUncheckedDuration = time.Minute
+	// A confirmation whose time can be late by over maxUncertainty gets a longer window.
+	maxUncertainty = time.Minute
 )
 
 // LateConfirmation is the confirmation of those of a writer's entries that have no time. Time is 0 until it is known.
@@ -28,12 +28,21 @@ type LateConfirmation struct {
 // buildConfirmation returns the confirmation of a line that is staged now. It needs the mutex.
 func (o *Outbox) buildConfirmation() lane.Confirmation {
 	confirmation := lane.Confirmation{WindowDays: o.state.WindowDays, Origin: o.config.Origin}
-	if reading := o.clock.readTime(); reading.isChecked {
+	if reading := o.clock.readConfirmationTime(); reading.isChecked {
 		confirmation.Time = max(reading.latest.Unix(), 0)
+		confirmation.WindowDays = extendWindow(o.state.WindowDays, reading.latest.Sub(reading.earliest))
 	} else if _, isListed := o.state.LateConfirmations[o.incarnation]; !isListed {
 		o.setLateConfirmation(o.incarnation, LateConfirmation{})
 	}
 	return confirmation
+}
+
+// extendWindow returns the window of a confirmation whose time can be late by up to uncertainty.
+func extendWindow(windowDays int, uncertainty time.Duration) int {
+	if windowDays == 0 || uncertainty <= maxUncertainty {
+		return windowDays
+	}
+	return min(windowDays+int(uncertainty/(24*time.Hour))+1, lane.MaxWindowDays)
 }
 
 // setLateConfirmation needs the mutex. It replaces the map, which callers of GetLateConfirmations share.
@@ -63,10 +72,7 @@ func (o *Outbox) resolveConfirmations() {
 		if writer != o.incarnation {
 			waited = max(waited, reading.latest.Sub(cmp.Or(o.state.CheckedAt, o.state.Coverage.Since)))
 		}
-		windowDays := o.state.WindowDays
-		if windowDays != 0 && waited > maxUncheckedDuration {
-			windowDays = min(windowDays+int(waited/(24*time.Hour))+1, lane.MaxWindowDays)
-		}
+		windowDays := extendWindow(o.state.WindowDays, waited)
 		o.setLateConfirmation(writer, LateConfirmation{max(reading.latest.Unix(), 1), windowDays})
 	}
 	o.state.CheckedAt = reading.earliest

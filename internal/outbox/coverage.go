@@ -29,6 +29,8 @@ type Unchecked struct {
 	HasSince bool `json:"has_since,omitzero"`
 	// HasOutage is set if a downtime of a running relay was timed by that clock.
 	HasOutage bool `json:"has_outage,omitzero"`
+	// IsDisputed is set if a gateway's unverified clock has disagreed with that clock.
+	IsDisputed bool `json:"is_disputed,omitzero"`
 	// LossStart and DowntimeStart, unless zero, begin a span that can last until the Open.
 	LossStart     time.Time `json:"loss_start,omitzero"`
 	DowntimeStart time.Time `json:"downtime_start,omitzero"`
@@ -164,12 +166,26 @@ func (o *Outbox) getCheckedCoverage() Coverage {
 	defer o.mutex.Unlock()
 	if openError, isChecked := o.clock.getOpenError(); isChecked && o.state.Coverage.Unchecked != (Unchecked{}) {
 		o.state.Coverage = o.state.Coverage.correctUnchecked(o.checkedBeforeOpen, o.clock.openedWall.Add(openError),
-			o.GetLatestTime(), openError.Abs() > maxClockError)
+			o.GetLatestTime(), openError.Abs() > maxClockError || o.wasDisputedBeforeOpen)
 		o.isStateChanged = true
+	}
+	unchecked := &o.state.Coverage.Unchecked
+	if *unchecked != (Unchecked{}) && !unchecked.IsDisputed && o.clock.hasDispute() {
+		unchecked.IsDisputed, o.isStateChanged = true, true
 	}
 	// No line is dated that far ahead, so a fast clock has set Since, and the outbox is older.
 	if now := o.clock.readTime(); now.isChecked && o.state.Coverage.Since.Sub(now.latest) > maxClockSkew+time.Minute {
 		o.state.Coverage.Since, o.isStateChanged = now.latest, true
 	}
 	return o.state.Coverage
+}
+
+// getCheckedThrough returns the end of the coverage that no unchecked clock has dated. If there is none, that is the
+// start of the coverage from deletedBefore on.
+func (o *Outbox) getCheckedThrough(deletedBefore time.Time) time.Time {
+	coverage := o.getCheckedCoverage().TrimBefore(deletedBefore)
+	if coverage.Unchecked.HasSince {
+		return coverage.Since
+	}
+	return getLater(coverage.Since, o.checkedBeforeOpen)
 }

@@ -69,27 +69,44 @@ func (o *Outbox) deleteSegments(neededBytes int64) error {
 	shouldRoll := now.Sub(o.rolledAt) >= segmentDuration || o.isSegmentFull() && !o.hasSpace(neededBytes)
 	o.mutex.Unlock()
 	err := o.commitStaged(shouldRoll)
-	for neededBytes > 0 && errors.Is(err, ErrFull) && o.freeDiskSpace() {
+	for neededBytes > 0 && errors.Is(err, ErrFull) && o.freeDiskSpace(neededBytes) {
 		err = o.commitStaged(false)
 	}
 	if err != nil {
 		return err
 	}
-	_, err = o.deleteWhile(func(latest time.Time) bool {
-		return now.Sub(latest) >= o.config.Retention || !o.hasSpace(neededBytes)
-	})
+	_, err = o.deleteWhile(func(latest time.Time) bool { return o.isDeletable(latest, now, neededBytes) })
 	return err
 }
 
-// freeDiskSpace deletes the oldest segment with entries, if they are delivered, and reports whether it has deleted any.
-// That can be the only segment. A crash before the next commit then leaves a new outbox. It needs logMutex.
-func (o *Outbox) freeDiskSpace() bool {
-	status := o.GetStatus()
+// isDeletable reports whether delivered entries up to latest have expired, or neededBytes exceed MaxBytes. A full
+// disk is no reason: it may be the gateway's too, whose successor needs those entries. It needs the mutex.
+func (o *Outbox) isDeletable(latest, now time.Time, neededBytes int64) bool {
+	return now.Sub(latest) >= o.config.Retention || !o.hasSpace(neededBytes)
+}
+
+// isEachEntryDeletable reports whether all entries are delivered and isDeletable. It needs logMutex.
+func (o *Outbox) isEachEntryDeletable(now time.Time, neededBytes int64) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	var latest int64
+	for _, block := range o.index {
+		latest = max(latest, block.maxTime)
+	}
+	return o.state.DeliveredSequence >= o.committedSequence && o.isDeletable(time.Unix(latest, 0), now, neededBytes)
+}
+
+// freeDiskSpace deletes the oldest segment with entries, if they are delivered and isDeletable, and reports whether it
+// has. That can be the only segment. A crash before the next commit then leaves a new outbox. It needs logMutex.
+func (o *Outbox) freeDiskSpace(neededBytes int64) bool {
+	status, now := o.GetStatus(), o.GetTime()
 	isOnlySegment := o.log.GetEnd()-o.log.GetSegmentBytes() == o.state.Start
-	if isOnlySegment && (status.DeliveredSequence < status.CommittedSequence || o.log.Roll() != nil) {
+	if isOnlySegment && (!o.isEachEntryDeletable(now, neededBytes) || o.log.Roll() != nil) {
 		return false
 	}
-	isDeleted, err := o.deleteWhile(func(time.Time) bool { return o.firstSequence == status.FirstSequence })
+	isDeleted, err := o.deleteWhile(func(latest time.Time) bool {
+		return o.firstSequence == status.FirstSequence && o.isDeletable(latest, now, neededBytes)
+	})
 	return isDeleted && err == nil && o.log.DeleteBefore(o.state.Start) == nil
 }
 

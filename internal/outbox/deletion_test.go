@@ -49,7 +49,7 @@ func TestFullDiskStrandsNoLineAndEndsWithTheDelivery(t *testing.T) {
 			maxBytes := []int64{0, 400_000}[seed%2] // The disk holds one segment, or several.
 			reopen := func() {
 				var err error
-				f.Outbox, err = Open(Config{Directory: f.disk, Key: testKey, MaxBytes: maxBytes})
+				f.Outbox, err = Open(Config{Directory: f.disk, Key: testKey, MaxBytes: maxBytes, Retention: time.Second})
 				f.requireSuccess(err)
 			}
 			reopen()
@@ -85,9 +85,35 @@ func TestFullDiskStrandsNoLineAndEndsWithTheDelivery(t *testing.T) {
 	}
 }
 
+func TestFullDiskDeletesOnlyWhatTheLimitsAllow(t *testing.T) {
+	for _, maxBytes := range []int64{0, 400_000} {
+		f, line := newFixture(t, maxBytes), strings.Repeat("x", 4000)
+		f.disk.SetFreeSpace(100_000)
+		lineCount := 0
+		for ; lineCount < 100 && f.appendLines(line) == nil; lineCount++ {
+			f.markDelivered()
+			f.now = f.now.Add(6 * time.Hour)
+		}
+		reopen := func(maxBytes int64) {
+			_ = f.Close() // It repeats the failure.
+			var err error
+			f.Outbox, err = Open(Config{Directory: f.disk, Key: testKey, MaxBytes: maxBytes, GetTime: f.config.GetTime})
+			f.requireSuccess(err)
+			f.markDelivered()
+		}
+		reopen(maxBytes)
+		if err := f.appendLines(line); err == nil || f.GetStatus().FirstSequence != 0 {
+			t.Fatalf("%d of %d lines are deleted, and the error is %v", f.GetStatus().FirstSequence, lineCount, err)
+		}
+		reopen(50_000)
+		f.requireSuccess(f.appendLines(line))
+	}
+}
+
 func TestPowerLossOnAFullDiskClaimsNoDeletedLine(t *testing.T) {
 	for _, maxBytes := range []int64{0, 400_000} {
 		random, f := rand.New(rand.NewPCG(1, 0)), newFixture(t, maxBytes)
+		f.SetRetention(time.Second)
 		f.disk.SetFreeSpace(40_000)
 		var times []time.Time
 		f.disk.SetWriteHook(func() error {
@@ -143,7 +169,7 @@ func TestDeletionUncoversNothingAtAConnectedGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, start := &fakeGateway{}, time.Now()
 		runSender(t, nil, gateway, func(f *fixture, _ *Sender) {
-			f.disk.SetFreeSpace(10_000)
+			f.config.MaxBytes = 100_000
 			for f.GetStatus().FirstSequence == 0 {
 				f.now = time.Now().Add(time.Hour)
 				f.requireSuccess(f.appendLines(strings.Repeat("x", 4000)))

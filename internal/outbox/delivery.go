@@ -107,7 +107,7 @@ func (s *Sender) discardCoverage(lastClaimTime time.Time) error {
 	s.outbox.UpdateCoverage(func(coverage Coverage) Coverage {
 		if lastClaimTime.IsZero() || lastClaimTime.After(coverage.Since) {
 			coverage = coverage.restartAt(s.outbox.GetLatestTime())
-			coverage.Unchecked.HasSince = false
+			coverage.Unchecked.HasSince = !s.outbox.clock.readTime().isChecked
 		}
 		return coverage
 	})
@@ -141,7 +141,9 @@ func (s *Sender) sendBatch(ctx context.Context, c *connection) (report Report, i
 		c.deletedBefore = new(s.outbox.getDeletedBefore())
 	}
 	if isDrained && mayClaim && !through.IsZero() {
-		if end == signOffSequence && signOffTime.After(through) {
+		if s.outbox.clock.hasDispute() {
+			through = getEarlier(through, s.outbox.getCheckedThrough(*c.deletedBefore))
+		} else if end == signOffSequence && signOffTime.After(through) {
 			header.IsSignOff, through = true, signOffTime
 		}
 		var outages []lane.Span // An outage leaves this list only after the coverage has it.

@@ -28,8 +28,8 @@ const (
 	MinKeyBytes = 32
 )
 
-// ErrFull reports that Config.MaxBytes, or the disk, is used up by lines that no gateway has saved.
-var ErrFull = errors.New("the outbox is full of transactions that no gateway has saved")
+// ErrFull reports that Config.MaxBytes is used up by undelivered lines, or that the disk is full.
+var ErrFull = errors.New("the outbox has no space for more transactions")
 
 // Config holds the parameters of Open. MaxBytes, Retention and GetTime have defaults.
 type Config struct {
@@ -60,6 +60,8 @@ type Outbox struct {
 	paddingBytes int64
 	// checkedBeforeOpen is state.CheckedAt of the previous processes.
 	checkedBeforeOpen time.Time
+	// wasDisputedBeforeOpen is their Unchecked.IsDisputed. No reply can show any more that their clock was right.
+	wasDisputedBeforeOpen bool
 
 	// logMutex guards the next three fields. It is acquired before mutex, and is the only one held during I/O.
 	logMutex sync.Mutex
@@ -152,7 +154,7 @@ func (o *Outbox) recoverState(deleted deletion, lost []txlog.Range) error {
 		o.savedIncarnation = o.state.Incarnations[last-1].Incarnation
 	}
 	o.usedBytes, o.committedDoubts = o.log.GetEnd()-o.state.Start, o.state.Doubts
-	o.checkedBeforeOpen = o.state.CheckedAt
+	o.checkedBeforeOpen, o.wasDisputedBeforeOpen = o.state.CheckedAt, o.state.Coverage.Unchecked.IsDisputed
 	if err := errors.Join(o.buildIndex(), o.detectCopy()); err != nil {
 		return err
 	}

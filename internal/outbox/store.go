@@ -47,12 +47,12 @@ func (o *Outbox) observeReply(reply lane.Reply, sentAt time.Time) error {
 	if err := o.BindStore(Store{reply.ChainID, reply.StoreID}); err != nil {
 		return err
 	}
-	o.clock.observeReply(reply, sentAt)
+	isClockSet := o.clock.observeReply(reply, sentAt)
 	o.getCheckedCoverage()
 	o.mutex.Lock()
 	if s := &o.state; reply.ChainRevision >= s.ChainRevision {
 		coverage := s.Coverage.observeRetry(reply.TillsRetry, o.GetLatestTime())
-		if reply.Clock != "" {
+		if isClockSet {
 			coverage.Downtimes = ClampSpans(coverage.Downtimes, o.GetLatestTime())
 		}
 		o.isStateChanged = o.isStateChanged || reply.ChainRevision > s.ChainRevision ||

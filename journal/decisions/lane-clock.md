@@ -9,8 +9,8 @@ Each left a day exact with 40% to 78% of its sales. A gateway also needs each li
 
 A lane claims only time in which it could confirm, by the gateway's clock.
 
-- After a reply, the lane's time is that reply's plus the monotonic time since. A gateway that cannot confirm its own clock sets none. A relay that has had no reply takes the time from a peer that has just had one.
-- A claim takes that lower bound. A confirmation also counts a forward step of the wall clock since the reply, because a suspended machine's monotonic clock stands still.
+- After a reply, the lane's time is that reply's plus the monotonic time since. A gateway that cannot confirm its own clock sets none, and one that no aggregator has agreed with [sets only a lane that agrees](../bugs/lane-keeps-wrong-gateway-clock.md). A relay that has had no reply takes the time from a peer that has just had one.
+- A claim takes that lower bound. A confirmation also counts a forward step of the wall clock since the reply, because a suspended machine's monotonic clock stands still. Its window is longer by that step.
 - What depends on the clock at a start is saved as unchecked, and corrected at the first reply, before any claim.
 - A line that is confirmed before that reply gets the reply's time, and a window that is longer by the time that it may have waited. The peer gets both.
   I first left such a line without a time. But a till that appends right after its start always has one, and its verdict could still change in a replay.

@@ -27,6 +27,8 @@ import (
 type claimGateway struct {
 	t                  *testing.T
 	isDown, tillsRetry atomic.Bool
+	// clockError, unless 0, is that of the unverified time in its replies.
+	clockError atomic.Int64
 
 	mutex         sync.Mutex
 	cursors       map[string]lane.Cursor
@@ -65,6 +67,9 @@ func (g *claimGateway) Call(_ context.Context, _, path string, request, response
 	}
 	reply := cursor.BuildReply(header)
 	reply.Time, reply.Clock, reply.CorrectionWindowDays = time.Now(), lane.SystemClock, 30
+	if clockError := time.Duration(g.clockError.Load()); clockError != 0 {
+		reply.Time, reply.Clock = reply.Time.Add(clockError), lane.UnverifiedClock
+	}
 	reply.TillsRetry = g.tillsRetry.Load()
 	body, _ := json.Marshal(reply)
 	return json.Unmarshal(body, response)
@@ -170,7 +175,9 @@ func (s *claimStore) checkClaims(label string) (missingCount int) {
 			s.Fatalf("%s: every lane covers line %.8s of %s with %d copies, which the gateway lacks: %+v",
 				label, made.line, made.time, made.copyCount, s.gateway.cursors)
 		}
-		if confirmation.Time != 0 && confirmation.Time < made.time.Unix()-1 {
+		windowStart := time.Unix(confirmation.Time, 0).Add(-time.Duration(confirmation.WindowDays) * 24 * time.Hour)
+		isWindowShort := confirmation.WindowDays != 0 && made.time.Sub(windowStart) < 30*24*time.Hour-2*time.Minute
+		if confirmation.Time != 0 && (confirmation.Time < made.time.Unix()-1 || isWindowShort) {
 			s.Fatalf("%s: line %.8s of %s has the confirmation %+v", label, made.line, made.time, confirmation)
 		}
 	}
@@ -239,15 +246,19 @@ func (s *claimStore) injectFault(random *rand.Rand) {
 
 func TestNoClaimCoversARefusedOrLostLine(t *testing.T) {
 	missingCount := 0
-	for seed := range 8 * *seedCount {
+	for seed := range 12 * *seedCount {
 		runClaimStore(t, 1+int(seed%2), seed%4 >= 2, func(s *claimStore) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for step := range 1 + random.IntN(6) {
+				if seed >= 8**seedCount {
+					s.gateway.clockError.Store(int64([]time.Duration{0, -30 * time.Hour, 72 * time.Hour}[random.IntN(3)]))
+				}
 				s.injectFault(random)
 				s.makeSale(random.IntN(2), 1)
 				s.checkClaims(fmt.Sprintf("seed %d, step %d", seed, step))
 			}
 			s.gateway.isDown.Store(false)
+			s.gateway.clockError.Store(0)
 			time.Sleep(15 * time.Second)
 			start := time.Now()
 			time.Sleep(15 * time.Second)
@@ -281,6 +292,27 @@ func TestFaultsOfOneRelayOrOfItsClockFlagNothing(t *testing.T) {
 		end := time.Now()
 		time.Sleep(15 * time.Second)
 		if s.checkClaims("") > 0 || !s.isCovered(start, end) {
+			s.Errorf("the cursors are %+v, expected to cover %s to %s", s.gateway.cursors, start, end)
+		}
+	})
+}
+
+func TestRestartsInTurnDuringAPartitionFlagNothing(t *testing.T) {
+	runClaimStore(t, 2, false, func(s *claimStore) {
+		start := time.Now()
+		for _, m := range s.machines {
+			m.isRefusing.Store(true)
+		}
+		for _, m := range s.machines {
+			m.startRelay(m.killRelay())
+			time.Sleep(3 * time.Minute)
+		}
+		for _, m := range s.machines {
+			m.isRefusing.Store(false)
+		}
+		end := time.Now()
+		time.Sleep(30 * time.Second)
+		if !s.isCovered(start, end) {
 			s.Errorf("the cursors are %+v, expected to cover %s to %s", s.gateway.cursors, start, end)
 		}
 	})

@@ -4,6 +4,7 @@ package relay
 // So after each start it claims no coverage until its peer has told it both.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -92,12 +93,22 @@ func (e recovery) addDowntime(coverage outbox.Coverage, own downtime) outbox.Cov
 	}
 	start := time.UnixMilli(max(own.Start.UnixMilli(), e.Downtime.Start.UnixMilli()))
 	end := time.UnixMilli(min(own.End.UnixMilli(), e.Downtime.End.UnixMilli()))
+	if isInverted := own.End.Before(own.Start); isInverted != e.Downtime.End.Before(e.Downtime.Start) {
+		end = own.End // An end before its start is from a wrong clock, so only the other one counts.
+		if isInverted {
+			end = e.Downtime.End
+		}
+	}
 	// Two new relays have no start, and cover no earlier time anyway.
 	if start.IsZero() {
 		return coverage
 	}
 	if !start.After(end) {
 		coverage.Downtimes = outbox.AppendSpan(coverage.Downtimes, start, end)
+	}
+	// A suspected start after the Open proves a wrong clock only if this relay saved it. The peer may have stopped later.
+	if e.Downtime.Start.After(own.End) {
+		start = cmp.Or(own.Start, own.End)
 	}
 	return coverage.SuspectDowntime(start)
 }

@@ -132,6 +132,7 @@ func (w *watermark) restoreCoverage(saved outbox.Coverage) outbox.Coverage {
 	}
 	restored := w.Coverage.TrimBefore(saved.Since).AddDowntimes(saved.Downtimes)
 	restored.Unchecked.HasSince = saved.Unchecked.HasSince
+	restored.Unchecked.IsDisputed = restored.Unchecked.IsDisputed || saved.Unchecked.IsDisputed
 	return restored
 }
 
