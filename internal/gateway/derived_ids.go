@@ -15,6 +15,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/importer/receipt"
 	"github.com/storesum/storesum/internal/txlog"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -28,6 +29,8 @@ type derivedDay struct {
 	Last  txlog.Position `json:"last"`
 	// LatestTime is that of the latest, in Unix seconds. A till's later sales need no index.
 	LatestTime int64 `json:"latest_time"`
+	// Count is their number. The day's other transactions have a till's ids.
+	Count int64 `json:"count"`
 	// index is nil until a lookup needs it.
 	index map[amountsKey][]txlog.Position
 }
@@ -70,6 +73,7 @@ func (e *engine) noteDerivedID(r *link.Record) {
 	}
 	e.state.DerivedDays[day] = derivedDay{
 		First: min(noted.First, position), Last: max(noted.Last, position), LatestTime: max(noted.LatestTime, r.Time),
+		Count: noted.Count + 1,
 	}
 }
 
@@ -134,6 +138,9 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 		return nil, nil
 	}
 	copies, err := e.listDerivedCopies(getAmountsKey(added))
+	if transaction.HasDerivedID { // Among derived ids, another lane, date or number proves another receipt.
+		copies = slices.DeleteFunc(copies, func(other *link.Record) bool { return !receipt.CanBeSameID(other.ID, added.ID) })
+	}
 	if len(copies) == 0 {
 		return nil, err
 	}
@@ -159,9 +166,12 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 func (e *engine) checkWaitingVoids() error {
 	defer e.pruneDerivedDays()
 	var sequences []int64
-	for index := 0; index < len(e.rejected.Entries) && len(e.state.DerivedDays) > 0; index++ {
+	for index := range e.rejected.Entries {
 		entry := &e.rejected.Entries[index]
-		if !entry.isWaitingVoid() || entry.HasDerivedID {
+		if entry.isWaitingVoid() && entry.HasDerivedID {
+			e.checkImportedVoid(entry)
+		}
+		if !entry.isWaitingVoid() || entry.HasDerivedID || len(e.state.DerivedDays) == 0 {
 			continue
 		}
 		isImported, err := e.checkWaitingVoid(entry)
@@ -188,14 +198,41 @@ func (e *engine) checkWaitingVoid(entry *RejectedEntry) (isImported bool, _ erro
 		*count == e.state.Received[voidDay].TransactionCount {
 		return true, nil
 	}
-	first := e.getDay(voidTime.Add(-time.Duration(e.catalog.CorrectionWindowDays) * 24 * time.Hour).Unix())
+	days := e.getVoidableDays(entry)
 	for _, day := range slices.Sorted(maps.Keys(e.state.DerivedDays)) {
-		if day >= first && day <= voidDay && !slices.Contains(entry.RevisedDays, day) &&
-			!e.builder.gaps[wire.Gap_CLEARED].contains(day) {
-			entry.RevisedDays, entry.HidesNoAmount, e.rejected.needsSnapshot = append(entry.RevisedDays, day), false, true
+		if days.Contains(day) {
+			e.addRevisedDay(entry, day)
 		}
 	}
 	return false, nil
+}
+
+// checkImportedVoid makes gaps of the days on which the original of entry can be recorded under a till's id.
+func (e *engine) checkImportedVoid(entry *RejectedEntry) {
+	days := e.getVoidableDays(entry)
+	if date, hasDate := receipt.ParseID(entry.Transaction.OriginalID).GetDay(); hasDate {
+		// It is a business date or a calendar date, whose first hours can be of the business day before.
+		year, month, dayOfMonth := date.Time().Date()
+		midnight := time.Date(year, month, dayOfMonth, 0, 0, 0, 0, e.store.Calendar.GetLocation(date))
+		days = cell.DayRange{First: max(days.First, e.getDay(midnight.Unix())), Last: min(days.Last, date)}
+	}
+	for day := days.First; day <= days.Last; day++ {
+		if e.state.Received[day].TransactionCount > e.state.DerivedDays[day].Count {
+			e.addRevisedDay(entry, day)
+		}
+	}
+}
+
+// getVoidableDays returns the correction window that ends with the void of entry.
+func (e *engine) getVoidableDays(entry *RejectedEntry) cell.DayRange {
+	voidTime, window := entry.Transaction.Time, time.Duration(e.catalog.CorrectionWindowDays)*24*time.Hour
+	return cell.DayRange{First: e.getDay(voidTime.Add(-window).Unix()), Last: e.getDay(voidTime.Unix())}
+}
+
+func (e *engine) addRevisedDay(entry *RejectedEntry, day cell.Day) {
+	if !slices.Contains(entry.RevisedDays, day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) {
+		entry.RevisedDays, entry.HidesNoAmount, e.rejected.needsSnapshot = append(entry.RevisedDays, day), false, true
+	}
 }
 
 // pruneDerivedDays forgets the days whose records are deleted, and the indexes, which only a backlog needs.

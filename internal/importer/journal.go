@@ -309,6 +309,9 @@ func (j *Journal) advancePosition(p *parsedWindow, stepBytes int64) error {
 	return nil
 }
 
+// MarkDerivedID returns line, a JSON object of a JournalReceipt, with the statement that a mapping has derived its id.
+func MarkDerivedID(line []byte) []byte { return slices.Concat([]byte(`{"derived_id":true,`), line[1:]) }
+
 // EncodeGapLine returns an invalid transaction, which makes a gateway list the day of instant as a gap, and that of
 // OriginalID unless it is empty. Unlike a report, it stays in an outbox, so the gap survives a failover.
 func EncodeGapLine(cause, originalID string, instant time.Time) []byte {

@@ -22,4 +22,5 @@ Otherwise the gateway rejects the till's line, and the importer leaves the day u
 - A till's line is compared only if it is no later than the last imported receipt of its day. The first such line after a release scans that day's imports.
 - In a store that has both imports and live tills, each void of an unknown id flags the imported days of a correction window.
 - Imports from before this rule have no mark, so a till's copies of them still count twice until totals show it.
-- A till's return of an imported sale, or its void with lines, has an unknown original, and is booked on its own day.
+- A till's return of an imported sale, or its void with lines, has an unknown original, and is booked on its own day. So is an imported return of a till's sale.
+- An imported void of an unknown id flags the days with a till's ids on which its original can be.

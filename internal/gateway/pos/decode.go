@@ -15,6 +15,7 @@ import (
 type decodedLine struct {
 	id, kind, originalID, time, shopper, currency string
 	items                                         []Item
+	hasDerivedID                                  bool
 }
 
 // lineDecoder reads a line. It continues after a value of the wrong type, because the id and the time decide which
@@ -30,7 +31,7 @@ type lineDecoder struct {
 }
 
 var (
-	lineFields = []string{"id", "type", "original_id", "time", "shopper", "lines", "currency"}
+	lineFields = []string{"id", "type", "original_id", "time", "shopper", "lines", "currency", "derived_id"}
 	itemFields = []string{"category", "units", "amount_cents"}
 	decoders   = sync.Pool{New: func() any { return &lineDecoder{} }}
 )
@@ -47,6 +48,8 @@ func decodeLine(text []byte) (line decodedLine, err error) {
 			*targets[index] = string(d.requireString())
 		case lineFields[index] == "lines":
 			d.readItems()
+		case lineFields[index] == "derived_id":
+			line.hasDerivedID = string(d.readValue()) == "true"
 		default:
 			line.currency = d.readCurrency()
 		}

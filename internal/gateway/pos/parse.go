@@ -58,6 +58,8 @@ type Transaction struct {
 	Items        []Item         `json:"lines"`
 	// Currency is the code as sent, or empty. It is checked on arrival, and is no part of the content.
 	Currency string `json:"-"`
+	// HasDerivedID is set if a relay's mapping has derived ID. It is no part of the content either.
+	HasDerivedID bool `json:"-"`
 	// itemsHash is hashItems(Items), or 0 if not computed. Parse sets it, since it runs outside the gateway's lock.
 	itemsHash uint64
 }
@@ -115,7 +117,7 @@ func Parse(line []byte) (Transaction, error) {
 	}
 	transaction.Type, transaction.OriginalID = Type(input.kind), input.originalID
 	transaction.ShopperID, transaction.Items, transaction.Currency = input.shopper, input.items, input.currency
-	transaction.itemsHash = hashItems(input.items)
+	transaction.itemsHash, transaction.HasDerivedID = hashItems(input.items), input.hasDerivedID
 	return transaction, nil
 }
 

@@ -150,6 +150,12 @@ func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, cur
 	case r.RejectionCode != "":
 		return r.Lines, current, "it is rejected as " + r.RejectionCode + "; storesum import --dry-run gives the reason"
 	}
+	if r.Number != "" {
+		r.Lines = slices.Clone(r.Lines)
+		for index, line := range r.Lines {
+			r.Lines[index] = importer.MarkDerivedID(line)
+		}
+	}
 	for _, original := range w.listRenamedOriginals(&r) {
 		r.Lines = append(r.Lines, importer.EncodeGapLine(r.ID, "", original.getTime()))
 		problem = "it may void or return a receipt that an earlier mapping saved under another id"

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
@@ -135,5 +136,17 @@ func TestJournalsFromBeforeTheWindowAreLeftToAnImport(t *testing.T) {
 		f.requireSaved(idleTimeout, "", true)
 		f.appendText("journal", formatRows(3)) // The till's clock can be wrong, so the gateway must reject it.
 		f.requireSaved(idleTimeout, "3:100", true)
+	})
+}
+
+func TestOnlyDerivedIDsAreMarked(t *testing.T) {
+	runWatcher(t, func(f *fixture) {
+		f.appendText("lines", formatLines(7))
+		f.requireSaved(0, "7:100", false)
+		for index, expected := range []bool{true, false} {
+			if transaction, err := pos.Parse(f.lines[index]); err != nil || transaction.HasDerivedID != expected {
+				f.Errorf("%s gives %v, expected HasDerivedID=%t", f.lines[index], err, expected)
+			}
+		}
 	})
 }
