@@ -219,7 +219,8 @@ type Point = DayRange &
   };
 
 type StockOutsReply = {
-  coverage: { unavailable: string[]; behind: string[] };
+  /** An aggregator of 0.5.0 omits it. */
+  coverage?: { unavailable: string[]; behind: string[] };
   checked_store_count: number;
   store_count: number;
   stock_outs: { store: string; category: string; since: string; usual_sales_cents: number }[];

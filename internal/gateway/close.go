@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/json"
 	"maps"
 	"reflect"
 	"slices"
@@ -19,6 +20,14 @@ type ControlTotals struct {
 	Footfall    *int64 `json:"footfall,omitempty"`
 	// TransactionCount counts the sales, returns and voids that are dated on the day.
 	TransactionCount *int64 `json:"transaction_count,omitempty"`
+}
+
+// listFields returns the sorted names of the fields that are set.
+func (c ControlTotals) listFields() []string {
+	var fields map[string]int64
+	encoded, _ := json.Marshal(c) // Integers always encode.
+	_ = json.Unmarshal(encoded, &fields)
+	return slices.Sorted(maps.Keys(fields))
 }
 
 // canVerify reports whether agreement with c shows that a day is whole.
@@ -104,6 +113,8 @@ func (g *Gateway) CloseDays(totals map[cell.Day]ControlTotals, options CloseOpti
 				if options.IsCallerLocal { // The differences reveal the recorded totals.
 					result.Differences = fields
 				}
+			} else if result.HasMismatch { // Callers take an empty list for agreement, and any of these may differ.
+				result.DifferingFields = e.state.ControlTotals[day].listFields()
 			}
 			results[day] = result
 		}

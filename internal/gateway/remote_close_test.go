@@ -44,6 +44,16 @@ func TestRemoteCallerCannotWalkTheRecordedTotalToItsGuess(t *testing.T) {
 	}
 }
 
+func TestEveryRemoteRepeatOfAMismatchListsItsField(t *testing.T) {
+	s := newStoreWithLateBasket(t, oneDay+7*time.Hour)
+	for repeat := range 8 {
+		reply := s.closeRemotely(0, ControlTotals{SalesCents: new(int64(99_999))})
+		if fields := fmt.Sprint(reply.DifferingFields); fields != "[sales_cents]" {
+			t.Errorf("repeat %d has the differing fields %s, expected sales_cents", repeat, fields)
+		}
+	}
+}
+
 func TestRemoteRepeatComparesAgainAfterAResend(t *testing.T) {
 	s, totals := newStoreWithLateBasket(t, oneDay+7*time.Hour), ControlTotals{SalesCents: new(int64(3200))}
 	first := s.closeRemotely(0, totals)

@@ -112,6 +112,18 @@ func checkUncheckedStores(p *page) {
 	p.waitForText("#stock-outs", "Not checked: no selected store has sent sales of this day.", note)
 	p.openPage("range=today")
 	p.waitForText("#stock-outs", "None found", note)
+
+	// An aggregator of 0.5.0 omits the coverage.
+	p.runScript(`{
+		const originalFetch = fetch;
+		window.fetch = async (url, options) => {
+			const response = await originalFetch(url, options);
+			const isStockOuts = String(url).endsWith('stock-outs') && options.method === 'POST';
+			return isStockOuts ? Response.json({ ...(await response.json()), coverage: undefined }) : response;
+		};
+	}`)
+	p.click("#location [data-id=north]")
+	p.waitForText("#stock-outs", "does not say which stores")
 }
 
 // weekWithoutBread is the week in which S2 starts recording.

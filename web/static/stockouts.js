@@ -41,8 +41,10 @@ export function useStoppedCategories(result, catalog) {
 }
 
 /** @type {(reply: StockOutsReply, catalog: Catalog) => string} */
-function describeUncheckedStores({ coverage: { unavailable, behind } }, catalog) {
-  const stores = [...unavailable, ...behind].map((id) => ({ store: catalog.members.store.get(id) ?? { id } }));
+function describeUncheckedStores({ coverage }, catalog) {
+  if (!coverage) return 'This server has not been upgraded, and does not say which stores it could not check.';
+  const ids = [...coverage.unavailable, ...coverage.behind];
+  const stores = ids.map((id) => ({ store: catalog.members.store.get(id) ?? { id } }));
   return stores.length > 0 ? `Not checked since their last hour received: ${formatStoreNames(stores)}.` : '';
 }
 

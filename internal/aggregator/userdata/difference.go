@@ -4,7 +4,6 @@ package userdata
 // than any request may wait. See journal/bugs/store-lists-never-converge.md.
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -103,7 +102,8 @@ func (t *Table) fetchDifference(peerID string) (hasCaughtUp bool, err error) {
 		maps.Copy(fetched, page.GetEntries())
 		hasCaughtUp = hasCaughtUp && page.GetHasCaughtUp() // The peer can restart between two pages.
 		if page.GetAfterKey() <= afterKey {
-			return hasCaughtUp, cmp.Or(t.mergeEntries(fetched, false), err)
+			_ = t.mergeEntries(fetched, false) // A read needs them only in memory.
+			return hasCaughtUp, err
 		}
 		afterKey = page.AfterKey
 	}
@@ -118,7 +118,8 @@ func (t *Table) readFromPeer(peerID string, request *wire.UserData) (hasCaughtUp
 		return false, err
 	}
 	if !reply.IsProbe || reply.Digest == request.Digest || reply.Digest == t.state.Load().Digest {
-		return reply.HasCaughtUp, t.mergeEntries(reply.Entries, false)
+		_ = t.mergeEntries(reply.Entries, false) // As in fetchDifference.
+		return reply.HasCaughtUp, nil
 	}
 	f := t.joinFetch(peerID)
 	select {

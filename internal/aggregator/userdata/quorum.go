@@ -1,6 +1,7 @@
 package userdata
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -24,14 +25,15 @@ const (
 // Put returns nil once a majority has saved entry, or one that replaces it. After an error it may still take effect.
 func (t *Table) Put(key string, entry *wire.UserEntry) error {
 	entries := Entries{key: entry}
-	if err := t.mergeEntries(entries, false); err != nil {
-		return err
+	saveErr := t.mergeEntries(entries, false)
+	if err := t.exchangeEntries(entries, saveErr == nil); err != nil {
+		return cmp.Or(saveErr, err)
 	}
-	return t.exchangeEntries(entries)
+	return nil
 }
 
 // ConfirmCurrent returns nil once GetEntries has every Put that succeeded before the call.
-func (t *Table) ConfirmCurrent() error { return t.exchangeEntries(nil) }
+func (t *Table) ConfirmCurrent() error { return t.exchangeEntries(nil, true) }
 
 // ConfirmRecent is ConfirmCurrent for the writes that are older than maxStaleness.
 func (t *Table) ConfirmRecent() error {
@@ -81,8 +83,9 @@ func listVoters(catalog *chain.Catalog) map[string]bool {
 
 // exchangeEntries sends entries to every peer and merges their replies. It returns after those of a majority of the
 // voters. A replica that has just started may have lost writes that it had confirmed, so it counts only for other such
-// replicas, as in a new chain, until it has read from a majority without itself.
-func (t *Table) exchangeEntries(entries Entries) error {
+// replicas, as in a new chain, until it has read from a majority without itself. isSaved says that this replica has
+// entries on its disk.
+func (t *Table) exchangeEntries(entries Entries, isSaved bool) error {
 	start, catalog, state, ownID := time.Now(), t.node.GetCatalog(), t.state.Load(), t.node.GetID()
 	voters, request := listVoters(catalog), &wire.UserData{Digest: state.Digest, Entries: entries, IsProbe: true}
 	votes, pendingCount := make(chan bool, len(catalog.Aggregators)), 0
@@ -97,7 +100,7 @@ func (t *Table) exchangeEntries(entries Entries) error {
 		}()
 	}
 	missingCount := len(voters)/2 + 1
-	if voters[ownID] && (state.HasCaughtUp || missingCount == len(voters)) {
+	if isSaved && voters[ownID] && (state.HasCaughtUp || missingCount == len(voters)) {
 		missingCount--
 	}
 	for ; missingCount > 0 && pendingCount > 0; pendingCount-- {

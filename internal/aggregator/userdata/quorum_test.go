@@ -133,6 +133,28 @@ func TestTombstoneReplacesEveryValueUntilItExpires(t *testing.T) {
 	})
 }
 
+func TestFullDiskKeepsReadsAndCountsAsNoCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tables, pathA := &sync.Map{}, t.TempDir()
+		a, b, c := openTable(t, tables, "a", pathA), openTable(t, tables, "b", t.TempDir()),
+			openTable(t, tables, "c", t.TempDir())
+		for _, table := range []*Table{a, b, c} {
+			requireOutcome(t, table.ConfirmCurrent(), true)
+		}
+		requireOutcome(t, os.RemoveAll(pathA), true) // Each later save fails.
+		requireOutcome(t, b.Put("first", &wire.UserEntry{}), true)
+		requireOutcome(t, a.Put("second", &wire.UserEntry{}), true)
+		requireOutcome(t, a.ConfirmCurrent(), true)
+		if len(a.GetEntries()) != 2 {
+			t.Errorf("replica a has the entries %v, expected both", a.GetEntries())
+		}
+		tables.Delete("c")
+		for _, table := range []*Table{a, b, b} {
+			requireOutcome(t, table.Put("third", &wire.UserEntry{}), false)
+		}
+	})
+}
+
 // fiveNode is one of five aggregators that all hold the shard.
 type fiveNode struct{ testNode }
 

@@ -48,10 +48,12 @@ type Node interface {
 type Table struct {
 	node      Node
 	directory *vfs.LockedDirectory
-	// state is immutable, and durable before it is stored. mutex orders its replacements, and guards isClosed.
-	state    atomic.Pointer[tableState]
-	mutex    sync.Mutex
-	isClosed bool
+	// state is immutable. It can be ahead of a full disk, which reads allow: a restart catches up like an empty disk.
+	// mutex orders its replacements, and guards savedDigest and isClosed.
+	state       atomic.Pointer[tableState]
+	mutex       sync.Mutex
+	savedDigest uint64
+	isClosed    bool
 	// confirmTime is the start of an exchange that reached a majority.
 	confirmTime atomic.Pointer[time.Time]
 	refresh     singleflight.Group
@@ -90,6 +92,7 @@ func Open(node Node, dataDirectory string, logger *slog.Logger) (*Table, error) 
 	}
 	saved.HasCaughtUp = false // The disk may be an old copy.
 	t.setState(saved)
+	t.savedDigest = saved.Digest
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.confirmTime.Store(new(time.Time))
 	return t, nil
@@ -119,7 +122,7 @@ func (t *Table) GetEntries() Entries { return t.state.Load().Entries }
 
 // HandleExchange saves the entries of a peer's request.
 func (t *Table) HandleExchange(request *wire.UserData) (*wire.UserData, error) {
-	if err := t.mergeEntries(request.Entries, false); err != nil {
+	if err := t.mergeEntries(request.Entries, false); err != nil { // The reply would count as a saved copy.
 		return nil, err
 	}
 	state := t.state.Load()
@@ -169,6 +172,7 @@ func hashEntry(key string, entry *wire.UserEntry) uint64 {
 	return hasher.Sum64()
 }
 
+// mergeEntries makes offered readable. It fails if there are entries and it cannot save them.
 func (t *Table) mergeEntries(offered Entries, hasCaughtUp bool) error {
 	if len(offered) == 0 && (!hasCaughtUp || t.state.Load().HasCaughtUp) { // Expired entries wait for the next write.
 		return nil
@@ -178,13 +182,19 @@ func (t *Table) mergeEntries(offered Entries, hasCaughtUp bool) error {
 	previous := t.state.Load()
 	next := Merge(previous.Entries, offered)
 	next.HasCaughtUp = hasCaughtUp || previous.HasCaughtUp
-	if next.Digest == previous.Digest && next.HasCaughtUp == previous.HasCaughtUp {
-		return nil
+	var err error
+	if next.Digest != t.savedDigest {
+		err = t.saveState(next)
 	}
-	if err := t.saveState(next); err != nil {
+	if err == nil {
+		t.savedDigest = next.Digest
+	}
+	if next.Digest != previous.Digest || next.HasCaughtUp != previous.HasCaughtUp {
+		t.setState(next)
+	}
+	if err != nil && len(offered) > 0 {
 		return refusal.New(refusal.Unavailable, "aggregator %s cannot save its user data: %v", t.node.GetID(), err)
 	}
-	t.setState(next)
 	return nil
 }
 
