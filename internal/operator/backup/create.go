@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -67,10 +68,16 @@ func Create(ctx context.Context, options Options) (*Result, error) {
 	}
 	// A full backup discards that one. Without its checks, rotation could delete the only copy of lost data.
 	if len(names) == 0 || options.IsFull {
-		mayFollowLoss := len(names) > 0 && (err != nil || len(result.lostStores) > 0)
+		var lossID string
+		switch {
+		case err != nil || result != nil && len(result.lostStores) > 0:
+			lossID = rand.Text()
+		case result != nil:
+			lossID = result.LossID
+		}
 		result, err = writeUntilConsistent(ctx, options, &Backup{}, incompletePath)
 		if err == nil {
-			result.MayFollowLoss = mayFollowLoss
+			result.LossID = lossID
 		}
 	}
 	if err == nil {
@@ -126,7 +133,7 @@ func listExpiredBackups(options Options, names []string) (expired []string) {
 	for index := 0; options.KeepCount > 0 && index < len(names)-options.KeepCount; index++ {
 		candidate := &Backup{Path: filepath.Join(options.Directory, names[index])}
 		next := &Backup{Path: filepath.Join(options.Directory, names[index+1])}
-		if candidate.readManifest() == nil && (next.readManifest() != nil || next.MayFollowLoss ||
+		if candidate.readManifest() == nil && (next.readManifest() != nil || candidate.LossID != next.LossID ||
 			candidate.Generation != next.Generation || candidate.Origin != next.Origin) {
 			options.Logger.Info("keeping the last backup before a loss, recovery or upgrade", "path", candidate.Path)
 		} else {
@@ -171,7 +178,7 @@ func writeBackup(
 		return nil, errRegressed
 	}
 	result.Catalog, result.FetchedBytes, result.source = f.catalog, f.fetchedBytes.Load(), f.source
-	result.Snapshot, result.Origin = f.snapshot, f.origin
+	result.Snapshot, result.Origin, result.LossID = f.snapshot, f.origin, previous.LossID
 	result.Stores = make([]StoreState, len(f.catalog.Stores))
 	copy(result.Stores, previous.Stores)
 	var damagedStores []chain.StoreCode

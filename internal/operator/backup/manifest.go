@@ -60,8 +60,9 @@ type Manifest struct {
 	// Generation and Origin identify the cluster's history. One of them changes with each recovery and each total loss.
 	Generation uint64 `json:"generation,omitempty"`
 	Origin     string `json:"origin,omitempty"`
-	// MayFollowLoss is set in a full backup if the aggregators lacked data of the previous one, or that was unusable.
-	MayFollowLoss bool `json:"may_follow_loss,omitempty"`
+	// LossID changes in a full backup if the aggregators lacked data of the previous one, or that was unusable. Later
+	// backups inherit it, so it outlasts the rotation of that one.
+	LossID string `json:"loss_id,omitempty"`
 	// Stores is indexed by store code.
 	Stores []StoreState `json:"stores"`
 }

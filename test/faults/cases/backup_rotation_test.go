@@ -28,8 +28,9 @@ func TestFullBackupKeepsTheLastOneBeforeTheLossOfAReplicaGroup(t *testing.T) {
 	}
 	f.resetMinVersions()
 	f.requireNoError(f.StartAggregators(f.ctx))
-	backups.createBackup("--full", "--keep", "1")
-	backups.createBackup("--keep", "1")
+	for _, isFull := range []string{"true", "false", "false", "true", "false"} {
+		backups.createBackup("--full="+isFull, "--keep", "1")
+	}
 	if paths := backups.listFiles("*"); len(paths) != 2 || !strings.Contains(paths[0], "000002-") {
 		t.Errorf("the directory holds %v, expected the last backup before the loss and the newest", paths)
 	}
