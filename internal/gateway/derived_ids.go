@@ -58,6 +58,11 @@ func (g *Gateway) IngestDerived(lines []pos.Line, isHistory bool) (IngestReport,
 	return own.report, err
 }
 
+// getStatedTotals leaves out the sums that an import has only asserted, which cannot show that its files are whole.
+func (e *engine) getStatedTotals(day cell.Day) ControlTotals {
+	return e.state.ControlTotals[day].omitFields(e.state.AssertedTotals[day])
+}
+
 // noteDerivedID is the part of applyRecord that keeps state.DerivedDays.
 func (e *engine) noteDerivedID(r *link.Record) {
 	if !r.HasDerivedID || r.IsDerived() {
@@ -132,7 +137,8 @@ func (e *engine) listDerivedCopies(key amountsKey) (copies []*link.Record, _ err
 }
 
 // findDerivedCopy returns the imported transaction that added, a till's sale or return, repeats. That needs the same
-// shopper and lines, or totals that agree without it. Any other with its time and amounts makes it a conflict.
+// shopper and lines, or the tills' totals to agree without it and the same second or shopper. Any other with its time
+// and amounts makes it a conflict, unless only the minute is equal and the shopper is another.
 func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transaction) (*link.Record, error) {
 	if len(e.state.DerivedDays) == 0 || added.HasDerivedID || added.SuffixBytes > 0 || added.Kind == link.KindVoid {
 		return nil, nil
@@ -141,6 +147,13 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 	if transaction.HasDerivedID { // Among derived ids, another lane, date or number proves another receipt.
 		copies = slices.DeleteFunc(copies, func(other *link.Record) bool { return !receipt.CanBeSameID(other.ID, added.ID) })
 	}
+	hasOtherShopper := func(other *link.Record) bool {
+		return e.shoppers.isCurrent(other.Shopper) && e.shoppers.isCurrent(transaction.Shopper) &&
+			other.Shopper != transaction.Shopper && other.Shopper != transaction.CasedShopper
+	}
+	// An export can have the loyalty id of a sale that the till posts with a payment token.
+	copies = slices.DeleteFunc(copies,
+		func(other *link.Record) bool { return hasOtherShopper(other) && other.Time != added.Time })
 	if len(copies) == 0 {
 		return nil, err
 	}
@@ -149,10 +162,14 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 			return other, nil
 		}
 	}
+	index := slices.IndexFunc(copies, func(other *link.Record) bool {
+		hasSameShopper := e.shoppers.isCurrent(other.Shopper) && other.Shopper == transaction.Shopper
+		return hasSameShopper || other.Time == added.Time && !hasOtherShopper(other)
+	})
 	// VerifiedDays is that of the last release.
-	if e.state.VerifiedDays.contains(added.Day) &&
+	if index >= 0 && e.state.VerifiedDays.contains(added.Day) && e.getStatedTotals(added.Day).canVerify() &&
 		e.compareControlTotals(added.Day, e.countWaitingVoids()[added.Day]) == nil {
-		return copies[0], nil
+		return copies[index], nil
 	}
 	rejected := newRejection(CodeConflict, "an import has recorded a transaction with this time and these amounts under "+
 		"another id; if it is this one, send the day's control totals, and otherwise resubmit this one with id_suffix")
@@ -194,7 +211,7 @@ func (e *engine) checkWaitingVoid(entry *RejectedEntry) (isImported bool, _ erro
 		return false, err
 	}
 	voidDay := e.getDay(voidTime.Unix())
-	if count := e.state.ControlTotals[voidDay].TransactionCount; len(copies) > 0 && count != nil &&
+	if count := e.getStatedTotals(voidDay).TransactionCount; len(copies) > 0 && count != nil &&
 		*count == e.state.Received[voidDay].TransactionCount {
 		return true, nil
 	}

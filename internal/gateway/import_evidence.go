@@ -14,12 +14,15 @@ type importState struct {
 	DerivedDays map[cell.Day]derivedDay `json:"derived_days,omitempty"`
 	// RevisedDays has each imported day that is unverified or differs, with the other days that its refunds have changed.
 	RevisedDays map[cell.Day]daySet `json:"revised_days,omitempty"`
+	// ImportTime is the Unix time of the last import's mark. A refund that is dated later is a till's.
+	ImportTime int64 `json:"import_time,omitempty"`
 	// AssertedTotals has the fields of each day's control totals that no till has stated.
 	AssertedTotals map[cell.Day]ControlTotals `json:"asserted_totals,omitempty"`
 }
 
-// watchRevisedDays makes noteRevisedDays follow the later transactions of days.
-func (s *importState) watchRevisedDays(days daySet) {
+// watchRevisedDays makes noteRevisedDays follow the transactions of days that an import sends from unixTime on.
+func (s *importState) watchRevisedDays(days daySet, unixTime int64) {
+	s.ImportTime = unixTime
 	if s.RevisedDays == nil {
 		s.RevisedDays = map[cell.Day]daySet{}
 	}
@@ -28,9 +31,10 @@ func (s *importState) watchRevisedDays(days daySet) {
 	}
 }
 
-// noteRevisedDays is the part of applyRecord that keeps state.RevisedDays.
+// noteRevisedDays is the part of applyRecord that keeps state.RevisedDays. A till's refund must not be noted, since the
+// mark would show its hour and its sale's day before the refund is released.
 func (e *engine) noteRevisedDays(r *link.Record) {
-	if r.Kind == link.KindSale || len(e.state.RevisedDays) == 0 {
+	if r.Kind == link.KindSale || len(e.state.RevisedDays) == 0 || !r.HasDerivedID && r.Time > e.state.ImportTime {
 		return
 	}
 	ownDay := e.getDay(r.Time)

@@ -17,7 +17,7 @@ func (g *Gateway) MarkUnverified(days []cell.Day) (uint64, error) {
 			marked.add(day, day)
 		}
 		e.state.UnverifiedDays.addAll(marked)
-		e.state.watchRevisedDays(marked)
+		e.state.watchRevisedDays(marked, e.clock.readTime().getLatest().Unix())
 		e.markOutsideLanes(marked)
 		e.needsCheckpoint = true
 		return e.refreshCaveats()

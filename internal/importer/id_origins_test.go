@@ -1,8 +1,10 @@
 package importer
 
 import (
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/internal/knownbug"
 )
@@ -50,4 +52,55 @@ func TestWatchedReceiptDiffersFromAnImportedOneByItsID(t *testing.T) {
 			t.Errorf("the id %s gives %+v, expected %d accepted", id, report, expected)
 		}
 	}
+}
+
+func TestResemblingSaleIsNeverLostOnAnExactDay(t *testing.T) {
+	journal := journalHeader + repeatRow(journalRow, 10, 10)
+	identified := strings.ReplaceAll(journal, ",,milk", ",L7,milk")
+	for name, c := range map[string]struct {
+		content, shopper string
+		isAsserted       bool
+		acceptedCount    int
+	}{
+		"other shopper":             {strings.ReplaceAll(identified, ":07Z", ":00Z"), "L8", false, 1},
+		"other shopper, one second": {identified, "L8", false, 0},
+		"no seconds":                {strings.ReplaceAll(journal, ":07Z", ":00Z"), "", false, 0},
+		"asserted totals":           {journal, "", true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestStore(t, testCatalog)
+			if c.isAsserted {
+				s.withTrust().checkImport("14500", "", journalMapping, c.content)
+			} else {
+				s.withTotals(journalTotals).checkImport("14500", "", journalMapping, c.content)
+			}
+			report := s.postLines(strings.Replace(repeatRow(liveSale, 10, 1), `"lines"`, `"shopper":"`+c.shopper+`","lines"`, 1))
+			if report.Duplicates != 0 || report.Accepted != c.acceptedCount {
+				t.Errorf("the sale gives %+v, expected no duplicate and %d accepted", report, c.acceptedCount)
+			}
+			s.closeDay("2027-01-05", map[string]int{})
+			s.checkExactness("2027-01-04", false)
+		})
+	}
+}
+
+func TestImportsMarkDoesNotNameTheSaleOfALaterReturn(t *testing.T) {
+	s := newTestStore(t, testCatalog)
+	s.withTrust().checkImport("14500", "", journalMapping, repeatRow(liveSale, 10, 10))
+	var status struct {
+		Time time.Time `json:"time"`
+	}
+	must(0, s.gateway.Call(t.Context(), http.MethodGet, "/v1/status", nil, &status))
+	now := status.Time
+	formatLine := func(fields string, instant time.Time) string {
+		return `{` + fields + `,"time":"` + instant.Format(time.RFC3339) +
+			`","lines":[{"category":"milk","units":1,"amount_cents":1000}]}`
+	}
+	must(s.importFiles(journalMapping, formatLine(`"id":"s","type":"sale"`, now)))
+	line := formatLine(`"id":"r","type":"return","original_id":"T0010"`, now.Add(time.Minute))
+	if report := s.postLines(line); report.Accepted != 1 {
+		t.Fatalf("the return gives %+v", report)
+	}
+	s.closeDay("2027-01-05", map[string]int{})
+	s.checkExactness("2027-01-04", true)
 }

@@ -35,7 +35,7 @@ func (s *testStore) closeDay(date string, totals map[string]int) {
 
 func TestResentSaleOfAnImportedJournalCountsOnce(t *testing.T) {
 	journal := journalHeader + repeatRow(journalRow, 10, 10)
-	for _, content := range []string{journal, strings.ReplaceAll(journal, ":07Z", ":00Z")} {
+	for content, duplicateCount := range map[string]int{journal: 5, strings.ReplaceAll(journal, ":07Z", ":00Z"): 0} {
 		s := newTestStore(t, testCatalog)
 		s.checkImport("14500", "", journalMapping, content)
 		if report := s.postLines(repeatRow(liveSale, 15, 5)); len(report.Rejected) != 5 {
@@ -43,8 +43,13 @@ func TestResentSaleOfAnImportedJournalCountsOnce(t *testing.T) {
 		}
 		s.checkExactness("2027-01-04", false)
 		s.withTotals(journalTotals).checkImport("14500", "", journalMapping, content)
-		if report := s.postLines(repeatRow(liveSale, 10, 5)); report.Duplicates != 5 {
-			t.Fatalf("the resent sales of a verified day give %+v, expected 5 duplicates", report)
+		if report := s.postLines(repeatRow(liveSale, 10, 5)); report.Duplicates != duplicateCount ||
+			len(report.Rejected) != 5-duplicateCount {
+			t.Fatalf("the resent sales of a verified day give %+v, expected %d duplicates", report, duplicateCount)
+		}
+		if duplicateCount == 0 { // A minute and an amount prove no duplicate, so the tills must state their totals again.
+			s.checkExactness("2027-01-04", false)
+			s.withTotals(journalTotals).checkImport("14500", "", journalMapping, content)
 		}
 		s.checkExactness("2027-01-04", true)
 	}

@@ -14,7 +14,7 @@ A till chooses its ids, and an import of its journal derives others. The documen
 | Keep each import's log range in the checkpoint | Not built. A batch that is saved during a release writes no checkpoint, and a rebuild would lose it. |
 | **Mark derived ids in the log, and compare across origins by time and amounts** | Built. The mark is a target of 0, which earlier readers ignore. |
 
-Equal times and amounts happen by accident, so they never prove a duplicate alone. The same identified shopper and lines do, and so do totals that agree without the line.
+Equal times and amounts happen by accident, so they never prove a duplicate alone. The same identified shopper and lines do, and so do the tills' totals that agree without the line, if the second or the shopper is equal too.
 Otherwise the gateway rejects the till's line, and the importer leaves the day unverified. Either way the tills' totals decide.
 
 ## Costs and what remains
