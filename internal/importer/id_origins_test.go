@@ -84,23 +84,36 @@ func TestResemblingSaleIsNeverLostOnAnExactDay(t *testing.T) {
 	}
 }
 
-func TestImportsMarkDoesNotNameTheSaleOfALaterReturn(t *testing.T) {
-	s := newTestStore(t, testCatalog)
-	s.withTrust().checkImport("14500", "", journalMapping, repeatRow(liveSale, 10, 10))
+// formatPresentLine returns a transaction of 1000 cents with fields, which is dated at delay after the gateway's time.
+func (s *testStore) formatPresentLine(fields string, delay time.Duration) string {
 	var status struct {
 		Time time.Time `json:"time"`
 	}
-	must(0, s.gateway.Call(t.Context(), http.MethodGet, "/v1/status", nil, &status))
-	now := status.Time
-	formatLine := func(fields string, instant time.Time) string {
-		return `{` + fields + `,"time":"` + instant.Format(time.RFC3339) +
-			`","lines":[{"category":"milk","units":1,"amount_cents":1000}]}`
-	}
-	must(s.importFiles(journalMapping, formatLine(`"id":"s","type":"sale"`, now)))
-	line := formatLine(`"id":"r","type":"return","original_id":"T0010"`, now.Add(time.Minute))
-	if report := s.postLines(line); report.Accepted != 1 {
+	must(0, s.gateway.Call(s.Context(), http.MethodGet, "/v1/status", nil, &status))
+	return `{` + fields + `,"time":"` + status.Time.Add(delay).Format(time.RFC3339) +
+		`","lines":[{"category":"milk","units":1,"amount_cents":1000}]}`
+}
+
+const returnFields = `"id":"r","type":"return","original_id":"T0010"`
+
+func TestImportsMarkDoesNotNameTheSaleOfALaterReturn(t *testing.T) {
+	s := newTestStore(t, testCatalog)
+	s.withTrust().checkImport("14500", "", journalMapping, repeatRow(liveSale, 10, 10))
+	must(s.importFiles(journalMapping, s.formatPresentLine(`"id":"s","type":"sale"`, 0)))
+	if report := s.postLines(s.formatPresentLine(returnFields, time.Minute)); report.Accepted != 1 {
 		t.Fatalf("the return gives %+v", report)
 	}
 	s.closeDay("2027-01-05", map[string]int{})
 	s.checkExactness("2027-01-04", true)
+}
+
+func TestUnverifiedRefundOfAFastClockMakesItsSalesDayUnverified(t *testing.T) {
+	if knownbug.ExpectFailure(t, `isExact\(2027-01-04\) is true`) {
+		return
+	}
+	s := newTestStore(t, testCatalog)
+	s.withTrust().checkImport("14500", "", journalMapping, repeatRow(liveSale, 10, 10))
+	s.checkImport("13500", "", journalMapping, s.formatPresentLine(returnFields, time.Minute))
+	s.closeDay("2027-01-05", map[string]int{})
+	s.checkExactness("2027-01-04", false)
 }

@@ -10,4 +10,4 @@
 
 **What remains.** The log does not say which JSON lines an import has sent. A till's backlog from before the import is still followed, and an imported JSON refund that is dated in the future is not.
 
-**Test.** `importer.TestImportsMarkDoesNotNameTheSaleOfALaterReturn`.
+**Tests.** `importer.TestImportsMarkDoesNotNameTheSaleOfALaterReturn`, and `importer.TestUnverifiedRefundOfAFastClockMakesItsSalesDayUnverified`, which is marked as a known bug.

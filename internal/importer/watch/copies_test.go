@@ -81,3 +81,15 @@ func TestIgnoredFileMakesNoDowntimeAGap(t *testing.T) {
 		f.requireGaps(3 * rotationDelay)
 	})
 }
+
+func TestEarlyCopyOfAnIdleFileMakesNoGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[0\] are gaps`) {
+		return
+	}
+	runWatcher(t, func(f *fixture) {
+		f.writeText("copy", f.readText("journal"))
+		time.Sleep(3 * copyDelay)
+		f.writeText("journal", header)
+		f.requireGaps(3 * rotationDelay)
+	})
+}

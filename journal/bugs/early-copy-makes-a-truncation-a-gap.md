@@ -1,0 +1,11 @@
+# A copy that is over a minute old does not count for a truncation (open)
+
+**Found by** an independent tester (a model), before the release of the rewritten watcher.
+
+**Symptom.** An idle journal is copied under the pattern, and truncated 70 s later. Its day is a gap, although nothing is lost.
+
+**Cause.** A copy counts only within a minute of the loss, and the documentation did not say so. It does now.
+
+**Why it is open.** A till can append between the last listing and the truncation. A copy that belongs to the rotation has those rows, and an earlier backup does not. Accepting a copy of any age would remove that flag from every directory that has a backup.
+
+**Test.** `watch.TestEarlyCopyOfAnIdleFileMakesNoGap`, marked as a known bug.
