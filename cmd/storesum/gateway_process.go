@@ -45,7 +45,7 @@ func (p *gatewayProcess) startGateway(ctx context.Context, manualTime time.Time)
 	}
 	p.config.Catalog, p.config.ManualTime = content.Catalog, manualTime
 	if p.options.peerURL != "" { // A peer that does not answer may have been active at any time.
-		p.config.PeerActiveUntil = cmp.Or(p.member.GetPeerActiveUntil(), time.UnixMilli(math.MaxInt64))
+		p.config.PeerActiveUntil = cmp.Or(p.member.GetPeerState().ActiveUntil, time.UnixMilli(math.MaxInt64))
 	}
 	node, err := gateway.Open(p.config)
 	if err != nil {
@@ -66,7 +66,10 @@ func (p *gatewayProcess) startGateway(ctx context.Context, manualTime time.Time)
 	return &standby.Service{
 		Handler: p.buildHandler(node, link),
 		ReadState: func() standby.State {
-			_ = node.EndSignOffs(p.member.GetPeerActiveUntil()) // CheckReady reports a failed write.
+			peer := p.member.GetPeerState()
+			if node.EndSignOffs(time.Time{}, peer.EarlierActiveUntil) == nil { // CheckReady reports a failed write.
+				_ = node.EndSignOffs(peer.ActiveSince, peer.ActiveUntil)
+			}
 			epoch, err := node.GetEpoch()
 			isFailing := err != nil || node.CheckReady() != nil
 			return standby.State{

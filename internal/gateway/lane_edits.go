@@ -19,6 +19,10 @@ type laneEdits struct {
 	// Revision is the chain revision of the last edit, and Previous the lanes before it.
 	Revision uint64       `json:"revision,omitempty"`
 	Previous []chain.Lane `json:"previous,omitempty"`
+	// ListedRevision and PreviousRevision are the last chain revisions that this disk has seen with those lanes. The edit
+	// itself can be of any revision after PreviousRevision.
+	ListedRevision   uint64 `json:"listed_revision,omitempty"`
+	PreviousRevision uint64 `json:"previous_revision,omitempty"`
 	// Days have a source that the edits have left outside the lanes: a lane that is no longer expected, or direct posts.
 	Days daySet `json:"days,omitempty"`
 	// MissingDays lack a lane that may no longer be listed, so only control totals or a clearing end their gap.
@@ -28,8 +32,11 @@ type laneEdits struct {
 // applyLaneEdits compares the store's lanes with those of the last commit, and reports whether they differ.
 func (e *engine) applyLaneEdits() bool {
 	edits := &e.state.Lanes.Edits
-	previous, hasPrevious := edits.Listed, edits.HasListed
+	previous, hasPrevious, previousRevision := edits.Listed, edits.HasListed, edits.ListedRevision
 	edits.Listed, edits.HasListed = e.store.Lanes, true
+	if len(edits.Listed) > 0 {
+		edits.ListedRevision = e.catalog.Revision
+	}
 	if slices.EqualFunc(previous, e.store.Lanes, areLanesEqual) {
 		return false
 	}
@@ -37,7 +44,7 @@ func (e *engine) applyLaneEdits() bool {
 	if !hasPrevious {
 		return false
 	}
-	edits.Revision, edits.Previous = e.catalog.Revision, previous
+	edits.Revision, edits.Previous, edits.PreviousRevision = e.catalog.Revision, previous, previousRevision
 	e.applyLastEdit(minNonzero(e.builder.recordingSince, e.state.EarliestTime), func(day cell.Day) bool {
 		return e.state.Activity[day] != nil
 	})
@@ -81,12 +88,31 @@ func (e *engine) adoptLaneEdits(base *wire.Summary, missingDays daySet) {
 	if base.ChainRevision >= edits.Revision {
 		edits.Days, edits.MissingDays = nil, nil
 	} else {
+		if base.ChainRevision > edits.PreviousRevision {
+			e.excludeEndedLanes(e.getDay(base.ReleasedThrough), missingDays)
+		}
 		e.applyLastEdit(base.RecordingSince, func(cell.Day) bool { return true })
 	}
 	if base.ChainRevision == e.catalog.Revision {
 		missingDays = missingDays.intersect(e.listOutsideDays())
 	}
 	edits.MissingDays.addAll(missingDays)
+}
+
+// excludeEndedLanes follows the adoption of a writer that may have known the last edit. It takes out of that edit each
+// lane whose "to" precedes the writer's openDay, if the writer misses no lane on that day. The writer then no longer
+// expected that lane, or the lane has delivered all that is dated until its "to".
+func (e *engine) excludeEndedLanes(openDay cell.Day, missingDays daySet) {
+	edits := &e.state.Lanes.Edits
+	edits.Previous = slices.Clone(edits.Previous)
+	for _, listed := range e.store.Lanes {
+		index := slices.IndexFunc(edits.Previous, func(other chain.Lane) bool { return other.ID == listed.ID })
+		if index >= 0 && listed.To != nil && *listed.To < openDay && listed.IsExpected(*listed.To) &&
+			edits.Previous[index].IsExpected(*listed.To+1) && !missingDays.contains(openDay) {
+			edits.Previous[index].To = listed.To
+			edits.Days, edits.MissingDays = nil, nil // The writer has judged the earlier edits, and the caller applies this one.
+		}
+	}
 }
 
 func listExpectedLanes(lanes []chain.Lane, day cell.Day) (ids []string) {

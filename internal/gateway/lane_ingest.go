@@ -93,6 +93,7 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		member.lane.claimTime = time.UnixMilli(cursor.ClaimTime)
 		linkedIDs, err = e.ingestBatch(member, reading)
 		e.noteReplacedOutbox(cursor, header)
+		e.noteClosedLosses(cursor, header)
 		cursor = cursor.Advance(header, len(member.lines), reading.getClaimLimit())
 		if e.clock.reader != nil {
 			cursor = cursor.LimitClaim(reading.getClaimLimit())

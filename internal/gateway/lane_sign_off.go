@@ -27,8 +27,9 @@ func ReadActiveUntil(config Config) (time.Time, error) {
 	return time.Unix(0, decoder.ReadVarint()).Truncate(time.Hour).Add(time.Hour), nil
 }
 
-// EndSignOffs ends the sign-offs that precede peerActiveUntil, the last time at which the other gateway was active.
-func (g *Gateway) EndSignOffs(peerActiveUntil time.Time) error {
+// EndSignOffs follows a period in which the other gateway may have been active. It ends the sign-offs that precede
+// peerActiveUntil at peerActiveSince, which is zero if it is not known.
+func (g *Gateway) EndSignOffs(peerActiveSince, peerActiveUntil time.Time) error {
 	isChanged := false
 	err := g.readState(func(e *engine) error {
 		isChanged = len(e.listSignOffsBefore(peerActiveUntil)) > 0
@@ -36,7 +37,10 @@ func (g *Gateway) EndSignOffs(peerActiveUntil time.Time) error {
 	})
 	if isChanged {
 		_, err = g.updateState(func(e *engine) error {
-			e.endSignOffs(time.Time{}, peerActiveUntil)
+			if peerActiveSince.After(minTime(peerActiveUntil, e.clock.readTime().now)) { // The peer's clock is fast.
+				peerActiveSince = time.Time{}
+			}
+			e.endSignOffs(peerActiveSince, peerActiveUntil)
 			return nil
 		})
 	}

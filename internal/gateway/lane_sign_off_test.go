@@ -36,7 +36,7 @@ func TestPeerThatWasActiveAtTheSameTimeUncoversSignedOffDays(t *testing.T) {
 		11 * time.Hour: "", 20 * time.Hour: "missing_lane 0..1",
 	} {
 		s := newSignedOffStore(t)
-		s.requireNoError(s.EndSignOffs(testStart.Add(peerActiveUntil)))
+		s.requireNoError(s.EndSignOffs(time.Time{}, testStart.Add(peerActiveUntil)))
 		s.reportUntil(oneDay+9*time.Hour, s.a)
 		s.requireGaps(expected)
 	}
@@ -53,4 +53,11 @@ func TestNewOutboxUncoversTheDaysOfItsLanesSignOff(t *testing.T) {
 		s.reportUntil(oneDay+9*time.Hour, s.a)
 		s.requireGaps(expected)
 	}
+}
+
+func TestSignOffHoldsUntilThePeerBecomesActive(t *testing.T) {
+	s := newSignedOffStore(t)
+	s.requireNoError(s.EndSignOffs(testStart.Add(oneDay+6*time.Hour), testStart.Add(oneDay+7*time.Hour)))
+	s.reportUntil(oneDay+9*time.Hour, s.a)
+	s.requireGaps("missing_lane 1..1")
 }

@@ -17,6 +17,8 @@ const (
 	outagesAnnotation = "outages"
 	// minPause is the shortest time without progress that is an outage.
 	minPause = 30 * time.Second
+	// minClockStep is the shortest forward step of the wall clock that counts as a suspension, as for a gateway.
+	minClockStep = time.Minute
 	// refusalMargin precedes a refusal, so that it overlaps the peer's refusal of the same batch.
 	refusalMargin = 10 * time.Second
 )
@@ -29,6 +31,7 @@ type outageTracker struct {
 	mutex sync.Mutex
 	// checkedAt is by the system clock, and checkedTime by the lane's.
 	checkedAt, checkedTime time.Time
+	checkedBootTime        time.Duration
 	// recent has the outages that the peer may not have compared, and the downtime before this process.
 	recent []lane.Span
 	// unresolved has those that this relay has not compared. The last was added at addedAt, by the system clock.
@@ -40,6 +43,7 @@ type outageTracker struct {
 
 func newOutageTracker(queue *outbox.Outbox, hasPeer bool, lastDowntime downtime) (*outageTracker, error) {
 	t := &outageTracker{outbox: queue, hasPeer: hasPeer, checkedAt: time.Now(), checkedTime: queue.GetTime()}
+	t.checkedBootTime = readBootTime()
 	if saved := queue.GetAnnotations()[outagesAnnotation]; saved != nil {
 		if err := json.Unmarshal(saved, &t.unresolved); err != nil {
 			return nil, err
@@ -49,13 +53,19 @@ func newOutageTracker(queue *outbox.Outbox, hasPeer bool, lastDowntime downtime)
 	return t, nil
 }
 
-// detectPause needs the mutex. The monotonic clock stands still in a suspended machine, so the wall clock counts too.
+// isPause takes the progress of three clocks. The monotonic one stands still in a suspended machine. So can the boot
+// time in a virtual one, whose suspension then looks like a correction of the wall clock.
+func isPause(monotonic, boot, wall time.Duration) bool {
+	return max(monotonic, boot) >= minPause || wall >= minClockStep
+}
+
+// detectPause needs the mutex.
 func (t *outageTracker) detectPause() {
-	now := time.Now()
-	if max(now.Sub(t.checkedAt), now.Round(0).Sub(t.checkedAt)) >= minPause {
+	now, bootTime := time.Now(), readBootTime()
+	if isPause(now.Sub(t.checkedAt), bootTime-t.checkedBootTime, now.Round(0).Sub(t.checkedAt)) {
 		t.addOutage(t.checkedTime)
 	}
-	t.checkedAt, t.checkedTime = now, t.outbox.GetTime()
+	t.checkedAt, t.checkedTime, t.checkedBootTime = now, t.outbox.GetTime(), bootTime
 }
 
 // addOutage needs the mutex.

@@ -34,6 +34,10 @@ type State struct {
 	IsFailing bool `json:"failing"`
 	// ActiveUntil is no earlier than the last time at which the gateway was active. It is zero if that is unknown.
 	ActiveUntil time.Time `json:"active_until,omitzero"`
+	// ActiveSince is when this process last became active, and EarlierActiveUntil was ActiveUntil then. ActiveSince is
+	// zero unless both are known.
+	ActiveSince        time.Time `json:"active_since,omitzero"`
+	EarlierActiveUntil time.Time `json:"earlier_active_until,omitzero"`
 	// Time is zero unless the gateway has a manual clock.
 	Time time.Time `json:"time,omitzero"`
 }

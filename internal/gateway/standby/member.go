@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"net/http"
@@ -26,11 +27,11 @@ type Member struct {
 	IsDiskHung func() bool
 	start      func(ctx context.Context, manualTime time.Time) (*Service, error)
 
-	mutex           sync.Mutex
-	service         *Service
-	state           State
-	peerActiveUntil time.Time
-	isRefreshing    bool
+	mutex        sync.Mutex
+	service      *Service
+	state        State
+	peer         State
+	isRefreshing bool
 	// isActivated is set from before a service starts until it stops.
 	isActivated bool
 }
@@ -83,20 +84,20 @@ func (m *Member) SetActiveUntil(instant time.Time) {
 	m.state.ActiveUntil = instant
 }
 
-// GetPeerActiveUntil returns the peer's State.ActiveUntil at the last poll, or zero if that is unknown.
-func (m *Member) GetPeerActiveUntil() time.Time {
+// GetPeerState returns the peer's State at the last poll, or the zero value if that failed.
+func (m *Member) GetPeerState() State {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.peerActiveUntil
+	return m.peer
 }
 
 // observePeer takes the result of a poll, which is nil if it failed.
 func (m *Member) observePeer(peer *State) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.peerActiveUntil = time.Time{}
+	m.peer = State{}
 	if peer != nil {
-		m.peerActiveUntil = peer.ActiveUntil
+		m.peer = *peer
 	}
 }
 
@@ -107,6 +108,9 @@ func (m *Member) SetRole(ctx context.Context, role Role) (err error) {
 	}
 	m.mutex.Lock()
 	manualTime := m.state.Time
+	if role == Active && !m.state.ActiveUntil.IsZero() {
+		m.state.ActiveSince, m.state.EarlierActiveUntil = cmp.Or(manualTime, time.Now().Round(0)), m.state.ActiveUntil
+	}
 	m.isActivated = role == Active
 	m.mutex.Unlock()
 	previous, next := m.service, (*Service)(nil)
