@@ -31,11 +31,11 @@ A day that the central state has with fewer sales cannot be merged, since the tw
 ## The model
 
 `recovery.TestRandomLossesLowerNoAmountWithoutAVoid` adds joint restores of a gateway and an outbox, directory swaps and imports to the failover model. It requires that no group's sales or refunds paid fall by more than the journal's voids explain.
-Its restored outbox claims the time that it has lost, so after such a restore it no longer checks that exact days are whole.
+Its restored outbox claims the time that it has lost, so it does not check that the days of those lines, and of the transactions linked to them, are whole.
 
 With the comparisons of new sales, hours and refunds removed, 6 of 200 seeds violate that. With them, 2 of 1,000 did:
 
 - Seed 498 was a real hole. Withheld sales stood for lost ones in a day cell, which has no hourly footfall. The log's positive lines must now also reach the adopted cents and, for lanes, units (`gateway.TestSmallNewSalesDoNotStandForALargeAckedOne`).
-- In seed 299 the refunds of a withheld day fell without any loss. A return whose sale arrives late is undone at once, and its linked copy can wait for that sale. The check now requires such refunds to be back once the day is final.
+- In seed 299 the refunds of a withheld day fell without any loss. A return whose sale arrives late is undone at once, and its linked copy can wait for that sale. The check now allows a fall by those returns alone, and requires them back once the day is final.
 
 Sums remain only a guard: withheld sales that are at least as many and as large still stand for lost ones, if an outbox claims time that it has lost.

@@ -34,6 +34,8 @@ type decreaseRunner struct {
 	backup *storeBackup
 	// checked has the sums of each day as of its last check that passed.
 	checked version
+	// overtakingReturns were in a release of a gateway that lacked their sales.
+	overtakingReturns map[*transaction]bool
 }
 
 func TestRandomLossesLowerNoAmountWithoutAVoid(t *testing.T) {
@@ -49,7 +51,7 @@ func TestRandomLossesLowerNoAmountWithoutAVoid(t *testing.T) {
 }
 
 func newDecreaseRunner(seed uint64, trace io.Writer) *decreaseRunner {
-	r := &decreaseRunner{failoverRunner: newFailoverRunner(seed, trace)}
+	r := &decreaseRunner{failoverRunner: newFailoverRunner(seed, trace), overtakingReturns: map[*transaction]bool{}}
 	r.losesOutboxes, r.faultRate, r.maxReceiptCount = false, min(r.faultRate, 0.1), min(r.maxReceiptCount, 24)
 	r.checkChange = r.checkDecreases
 	return r
@@ -88,13 +90,23 @@ func (r *decreaseRunner) runAction(m *machine, kind action) {
 		r.backup.outbox.lines = slices.Clone(r.outboxes[1].lines)
 	case faultJointRestore:
 		r.stopMachine(m)
-		r.backup.outbox.lossCount, r.hasFalseClaim = r.outboxes[1].lossCount+1, true
+		r.backup.outbox.lossCount = r.outboxes[1].lossCount + 1
+		r.markFalseClaims(r.backup.outbox)
 		m.machineImage, r.outboxes[1], r.backup = r.backup.machineImage, r.backup.outbox, nil
 		r.startMachine(m)
 	case faultDirectorySwap:
 		r.swapDirectory(m)
 	default:
 		r.importLines(m)
+	}
+}
+
+// markFalseClaims records the transactions that the second outbox loses by its return to restored.
+func (r *decreaseRunner) markFalseClaims(restored outbox) {
+	for _, t := range r.outboxes[1].lines {
+		if !slices.Contains(restored.lines, t) {
+			r.falselyClaimed = append(r.falselyClaimed, t)
+		}
 	}
 }
 
@@ -142,21 +154,24 @@ func (r *decreaseRunner) importLines(m *machine) {
 
 // checkDecreases compares the checksums of the units, which are positive in each line, even one with negative cents.
 // A return whose sale arrives late leaves its day and waits for that sale. So the refunds of a withheld day may be
-// lower, and must be back once it is final.
+// lower by those returns alone, and must be back once it is final.
 func (r *decreaseRunner) checkDecreases(previous, current *version) {
-	voided := r.sumVoidedChecksums()
+	voided, overtaking := r.sumVoidedChecksums(), r.sumOvertakingChecksums()
 	for _, group := range current.groups {
 		days := current.extendToGroups(previous.extendToGroups(group))
 		before, after := r.checked.sumDays(days), current.sumDays(days)
-		var allowance int64
+		var allowance, relinkAllowance int64
 		for _, day := range days.listDays() {
 			allowance += voided[day]
+			if days&^current.finalDays != 0 {
+				relinkAllowance += overtaking[day]
+			}
 		}
 		sales, paid := after.sales.subtract(before.sales), after.refundsPaid.subtract(before.refundsPaid)
 		permanentCount, _, salesChecksum := sales.splitUnits()
 		_, _, paidChecksum := paid.splitUnits()
 		hasLowerPaid := paidChecksum < -allowance
-		if permanentCount < 0 || salesChecksum < -allowance || hasLowerPaid && days&^current.finalDays == 0 {
+		if permanentCount < 0 || salesChecksum < -allowance || paidChecksum < -allowance-relinkAllowance {
 			requireNoError(newViolation("amount_falls_without_a_void", "days %v change by sales %v and refunds paid %v",
 				days, sales, paid))
 		}
@@ -168,6 +183,26 @@ func (r *decreaseRunner) checkDecreases(previous, current *version) {
 		}
 		r.counters["decrease_checks"]++
 	}
+}
+
+// sumOvertakingChecksums updates overtakingReturns, and returns their checksums by the day of payment.
+func (r *decreaseRunner) sumOvertakingChecksums() map[int]int64 {
+	byKey, sums := map[string]*transaction{}, map[int]int64{}
+	for _, t := range r.journal {
+		byKey[t.Key] = t
+		sale := byKey[t.OriginalKey]
+		if t.Type != pos.Return || sale == nil {
+			continue
+		}
+		if slices.ContainsFunc(r.machines[:], func(m *machine) bool { return m.released[t] && !m.released[sale] }) {
+			r.overtakingReturns[t] = true
+		}
+		if r.overtakingReturns[t] {
+			_, _, checksum := sumLines(t.Lines...).splitUnits()
+			sums[getDay(t.Time)] += checksum
+		}
+	}
+	return sums
 }
 
 // sumVoidedChecksums returns, by day, the checksums of the lines that a void can take out of that day.

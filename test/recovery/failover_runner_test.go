@@ -54,8 +54,8 @@ type failoverRunner struct {
 	faultRate, pushLossRate float64
 	maxReceiptCount         int
 	losesOutboxes           bool
-	// hasFalseClaim is set once an outbox may claim time whose lines it lacks, so that an exact day can lack unsent ones.
-	hasFalseClaim bool
+	// falselyClaimed has the transactions that an outbox has lost although it claims their time.
+	falselyClaimed []*transaction
 	// checkChange is nil, or a further check of each saved version.
 	checkChange func(previous, current *version)
 	// exceedsReplay is set once mayExceedReplay has held.

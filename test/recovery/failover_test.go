@@ -73,9 +73,7 @@ func (r *failoverRunner) checkWrittenVersion(m *machine, current *version) {
 	upperBounds := *current
 	upperBounds.finalDays = 0
 	requireNoError(cmp.Or(checkSums(current), checkTotals(&upperBounds, r.getOracle(len(r.journal)))))
-	if !r.hasFalseClaim {
-		r.checkExactDays(m, current)
-	}
+	r.checkExactDays(m, current)
 }
 
 // mayExceedReplay reports whether a flag of v may need older transactions than a replay has at now: late postings have
@@ -97,12 +95,35 @@ func (r *failoverRunner) checkExactDays(m *machine, current *version) {
 	expected := computeOracle(slices.DeleteFunc(slices.Clone(r.journal), func(t *transaction) bool {
 		return !r.written[t] && !exactDays.contains(getDay(t.Time))
 	}))
+	uncheckedDays := r.getFalselyClaimedDays()
 	for _, group := range current.groups {
-		if current.isExact(group) {
+		if current.isExact(group) && group&uncheckedDays == 0 {
 			r.counters["exact_day_checks"] += bits.OnesCount64(uint64(group))
 			requireNoError(checkExactGroup(group, current.sumDays(group), expected.sumDays(group), exactDays))
 		}
 	}
+}
+
+// getFalselyClaimedDays returns the days of falselyClaimed and of the transactions that are linked to them. No gateway
+// can know that those days lack something.
+func (r *failoverRunner) getFalselyClaimedDays() (days daySet) {
+	if len(r.falselyClaimed) == 0 {
+		return 0
+	}
+	keys := map[string]bool{}
+	for _, t := range r.falselyClaimed {
+		keys[t.Key] = true
+	}
+	for previousCount := 0; previousCount != len(keys); {
+		previousCount = len(keys)
+		for _, t := range r.journal {
+			if keys[t.Key] || keys[t.OriginalKey] || keys[t.ReceiptKey] {
+				keys[t.Key], keys[cmp.Or(t.OriginalKey, t.Key)], keys[cmp.Or(t.ReceiptKey, t.Key)] = true, true, true
+				days |= newDaySet(getDay(t.Time), getDay(t.Time))
+			}
+		}
+	}
+	return days
 }
 
 // finishHistory ends the last day and settles. If the outboxes had everything, every day must then be exact.
