@@ -245,4 +245,6 @@ func TestExpiredDayIsAdoptedWithItsOriginalDigest(t *testing.T) {
 	if cents := s.getRecorded().SalesCents; codes != "" || cents != 900 {
 		t.Errorf("a replayed sale gives codes %q and %d cents, expected no rejection and 900", codes, cents)
 	}
+	// The sale may be a new one, so its day must stay flagged.
+	s.requireGaps("gateway_replaced -500..-500, gateway_replaced 0..0, no_transactions -499..-1")
 }

@@ -64,6 +64,12 @@ func TestTransactionsDuringReleaseSurviveEveryFailure(t *testing.T) {
 			if gaps := s.formatGaps(); !strings.HasPrefix(gaps, expectedGaps) {
 				t.Fatalf("write %d: gaps are %q, expected %q", failedWrite, gaps, expectedGaps)
 			}
+			s.sendForCodes(false, slices.Concat(during, newSales("rejected", 1, 3*oneDay))...)
+			recorded, gaps := s.getRecorded(), s.formatGaps()
+			if recorded != sumTransactions(whole) || !strings.Contains(gaps, "rejected_transactions 0..0") {
+				t.Fatalf("write %d: a retry gives %+v and gaps %q, expected %+v and the rejection's gap",
+					failedWrite, recorded, gaps, sumTransactions(whole))
+			}
 		}
 	}
 }
