@@ -3,11 +3,34 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRegisterHoldsWithSixAndNineMembers(t *testing.T) {
 	runFewerSeeds(t, func(seed uint64) *scheduler { return newSizedRegisterWorld(seed, 6, 6, 6, 9).runFaults() },
 		"edit", "placement change", "member excluded", "old disk", "total loss")
+}
+
+// Nine idle members need about 350 events a second. See journal/bugs/register-traffic-grows-during-restarts.md.
+func TestRepeatedRestartsKeepTheRegistersTrafficBounded(t *testing.T) {
+	if knownbug.ExpectFailure(t, `restart \d+ causes \d+ events`) {
+		return
+	}
+	const maxEventsPerRestart = 50_000
+	w := newHealthyRegisterWorld(0, 9)
+	w.isHealed, w.lossRate, w.delayRate = false, 0.15, 0.02
+	for index := range 40 {
+		previousCount := w.eventCount
+		for _, n := range w.nodes {
+			w.crashNode(n)
+		}
+		w.runUntil(w.now + time.Second)
+		if count := w.eventCount - previousCount; count > maxEventsPerRestart || w.failure != nil {
+			t.Fatalf("restart %d causes %d events, expected at most %d; failure: %v",
+				index, count, maxEventsPerRestart, w.failure)
+		}
+	}
 }
 
 func newHealthyRegisterWorld(seed uint64, memberCounts ...int) *registerWorld {

@@ -201,9 +201,8 @@ func runRegisterSeed(seed uint64) *scheduler { return newRegisterWorld(seed).run
 func (w *registerWorld) runFaults() *scheduler {
 	w.drawNetworkRates()
 	w.saveFaultRate = []float64{0, 0.02, 0.05, 0.15}[w.random.IntN(4)]
-	if len(w.nodes) > 7 { // Each round has more saves, whose faults would start more edits than they end.
-		w.saveFaultRate /= 3
-		w.eventLimit *= 3 // Reports grow with the square of the node count.
+	if len(w.nodes) > 7 {
+		w.eventLimit *= 3 // See TestRepeatedRestartsKeepTheRegistersTrafficBounded.
 	}
 	w.scheduleRepeatedly(500*time.Millisecond<<w.random.IntN(3), w.injectFault)
 	w.scheduleRepeatedly(8*time.Second, w.recoverForks)
