@@ -190,6 +190,8 @@ paths:
                   fenced: {type: boolean}
                   failing: {type: boolean, description: The disk fails.}
                   active_until: {type: string, format: date-time, description: It has not been active since.}
+                  active_since: {type: string, format: date-time, description: When this process last became active.}
+                  earlier_active_until: {type: string, format: date-time, description: active_until at that time.}
                   time: {type: string, format: date-time, description: Only with a manual clock.}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
