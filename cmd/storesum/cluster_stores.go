@@ -25,10 +25,13 @@ func init() {
 			return o.ReplaceGateway(ctx, ids[0])
 		})
 
-	addClusterCommand("purge-store STORE_ID", "Stop expecting a removed store that never traded, such as a mistyped id",
+	var isConfirmed bool
+	purge := addClusterCommand("purge-store STORE_ID",
+		"Stop expecting a removed store that never traded, such as a mistyped id",
 		cobra.ExactArgs(1), func(ctx context.Context, o *operator.Operator, ids []string) error {
-			return o.PurgeStore(ctx, ids[0])
+			return o.PurgeStore(ctx, ids[0], isConfirmed)
 		})
+	purge.Flags().BoolVar(&isConfirmed, "confirm-no-sales", false, "state that the store's gateway has recorded no sale")
 
 	var from, to string
 	clearGaps := addClusterCommand("clear-gaps STORE_ID", "Declare a store's days as complete as they will get",

@@ -51,16 +51,28 @@ func listRelistedStores(installed, next *chain.Catalog) (nodes []pki.Node) {
 func (o *Operator) markRemovedSales(ctx context.Context, next *chain.Catalog) {
 	for code, store := range next.Stores {
 		if store.Removed && !store.HasHistory && !store.Retirement.IsPurged {
-			next.Stores[code].HasHistory, _ = o.hasSales(ctx, store.ID)
+			history, _ := o.queryHistory(ctx, store.ID)
+			next.Stores[code].HasHistory = history.hasSales()
 		}
 	}
 }
 
-func (o *Operator) hasSales(ctx context.Context, storeID string) (bool, error) {
+// storeHistory is the answer to a query of one store over all dates.
+type storeHistory struct {
+	Total    client.Totals
+	Versions map[string]uint64
+	Coverage struct{ Withholding []string }
+}
+
+// hasSales reports whether the store has released or withheld sales.
+func (h storeHistory) hasSales() bool {
+	return h.Total != client.Totals{} || len(h.Coverage.Withholding) > 0
+}
+
+func (o *Operator) queryHistory(ctx context.Context, storeID string) (history storeHistory, err error) {
 	query := client.Query{
 		From: cell.Day(0).String(), To: cell.MaxDay.String(), Filter: client.Filter{Store: []string{storeID}},
 	}
-	var result struct{ Total client.Totals }
-	err := o.callAny(ctx, http.MethodPost, queryPath, query, &result)
-	return result.Total != client.Totals{}, err
+	err = o.callAny(ctx, http.MethodPost, queryPath, query, &history)
+	return history, err
 }

@@ -97,8 +97,8 @@ func (o *Operator) publishClearing(
 
 // PurgeStore makes answers stop expecting a store that has never traded: a mistyped id that the chain file no longer
 // lists, or a placeholder whose gateway will not return. It retires the store, whose code is never
-// allocated again.
-func (o *Operator) PurgeStore(ctx context.Context, storeID string) error {
+// allocated again. isConfirmed is the operator's statement that its gateway has recorded no sale.
+func (o *Operator) PurgeStore(ctx context.Context, storeID string, isConfirmed bool) error {
 	err := o.editCatalog(ctx, func(next *chain.Catalog) error {
 		code, isKnown := chain.NewIndex(next).Stores[storeID]
 		if !isKnown {
@@ -113,10 +113,8 @@ func (o *Operator) PurgeStore(ctx context.Context, storeID string) error {
 		} else if !store.Removed {
 			return fmt.Errorf("the chain file still lists store %q; delete its entry, and apply the file first", storeID)
 		}
-		if hasSales, err := o.hasSales(ctx, storeID); err != nil {
-			return fmt.Errorf("cannot tell whether store %q has sales: %w", storeID, err)
-		} else if hasSales {
-			return fmt.Errorf("store %q has sales, so its history stays", storeID)
+		if err := o.checkNoSales(ctx, storeID, isConfirmed || store.Retirement.IsPurged); err != nil {
+			return err
 		}
 		store.HasHistory, store.Retirement.IsPurged = false, true
 		retireStore(next, store)
@@ -127,6 +125,22 @@ func (o *Operator) PurgeStore(ctx context.Context, storeID string) error {
 		o.printLine("no answer expects %s any more", storeID)
 	}
 	return err
+}
+
+// checkNoSales returns an error if a purge may discard sales. No summary shows those that a gateway has recorded since
+// its last release, so only the operator can rule them out.
+func (o *Operator) checkNoSales(ctx context.Context, storeID string, isConfirmed bool) error {
+	history, err := o.queryHistory(ctx, storeID)
+	switch {
+	case err != nil:
+		return fmt.Errorf("cannot tell whether store %q has sales: %w", storeID, err)
+	case history.hasSales():
+		return fmt.Errorf("store %q has sales, so its history stays", storeID)
+	case history.Versions[storeID] > 0 && !isConfirmed:
+		return fmt.Errorf("the gateway of store %q has synced, and may hold sales that it has not released; if GET "+
+			"/v1/totals on its machine shows nothing recorded, switch it off and rerun with --confirm-no-sales", storeID)
+	}
+	return nil
 }
 
 func (o *Operator) reportRemainingDays(code chain.StoreCode, health client.StoreHealth, cleared cell.DayRange) {

@@ -175,7 +175,7 @@ func TestMistypedStoreIDLeavesNoTrace(t *testing.T) {
 	gateway.Kill()
 	_, err = applyStores(stores, "--confirm-removal")
 	requireNoError(t, err)
-	p.runClusterCommand("purge-store", "SI")
+	p.runClusterCommand("purge-store", "SI", "--confirm-no-sales")
 	p.waitForStatus(day, client.StatusComplete)
 }
 

@@ -36,7 +36,7 @@ func TestPurgedStoreStaysUnexpectedThroughARestore(t *testing.T) {
 	trading.waitUntilAcked()
 	f.Chain.Stores = f.Chain.Stores[:1]
 	f.runOnEditedChain("apply", "--confirm-removal")
-	f.runClusterCommand("purge-store", mistyped.ID)
+	f.runClusterCommand("purge-store", mistyped.ID, "--confirm-no-sales")
 	f.requireChainStatus(0, "exact")
 	backups.createBackup()
 	backups.restoreAggregators(f.Aggregators...)
