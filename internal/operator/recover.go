@@ -166,7 +166,7 @@ func (o *Operator) signRecovery(
 	}
 	next := merge.Catalog
 	next.Revision = revision
-	if err := o.recoverPlacement(next, records, options.Backup); err != nil {
+	if err := o.recoverPlacement(merge, records, options.Backup); err != nil {
 		return nil, err
 	}
 	next.Aggregators, err = readAddresses(options.ChainFilePath, next.Aggregators)
@@ -202,18 +202,18 @@ func (o *Operator) signRecovery(
 	return recovered, err
 }
 
-// recoverPlacement adds to next what no header has: the aggregators' own moves, and the replicas on which each quorum
+// recoverPlacement adds to merge what no header has: the aggregators' own moves, and the replicas on which each quorum
 // that has responded may have acked states.
-func (o *Operator) recoverPlacement(next *chain.Catalog, records []*record, restored *backup.Backup) error {
+func (o *Operator) recoverPlacement(merge *signed.Merge, records []*record, restored *backup.Backup) error {
 	if len(records) == 0 {
-		copyLaterPlacement(next, o.directory.Catalog)
+		copyLaterPlacement(merge, o.directory.Content)
 		if restored != nil {
-			copyLaterPlacement(next, restored.Catalog)
+			copyLaterPlacement(merge, restored.Content)
 		}
 	} else if !records[0].state.IsCommitted {
-		copyLaterPlacement(next, records[0].Catalog)
+		copyLaterPlacement(merge, records[0].Content)
 	}
-	isMerged := map[signed.Hash]bool{} // The first record of each head is its newest.
+	next, isMerged := merge.Catalog, map[signed.Hash]bool{} // The first record of each head is its newest.
 	for _, r := range records {
 		if !r.state.IsCommitted || isMerged[r.Snapshot.HeadHash()] {
 			continue
@@ -222,7 +222,12 @@ func (o *Operator) recoverPlacement(next *chain.Catalog, records []*record, rest
 		if r.Snapshot != nil {
 			previous = r.Snapshot.GetPlacement()
 		}
+		// After the first record, next.Placement is no mere copy: a quorum runs on it.
+		if len(isMerged) == 0 && merge.HasSupersededPlacement(r.Snapshot, r.Catalog.Placement) {
+			previous = next.Placement
+		}
 		next.Placement, isMerged[r.Snapshot.HeadHash()] = next.MergePlacement(r.Catalog.Placement, previous), true
+		merge.PlacementSource = signed.Hash{}
 	}
 	for _, r := range records {
 		if next.Placement.HasMerge() && r.source.CatalogFormat < chain.CatalogFormat {
@@ -232,10 +237,11 @@ func (o *Operator) recoverPlacement(next *chain.Catalog, records []*record, rest
 	return nil
 }
 
-func copyLaterPlacement(target, source *chain.Catalog) {
+func copyLaterPlacement(merge *signed.Merge, holder catalogfile.Content) {
+	target, source := merge.Catalog, holder.Catalog
 	if source.Placement.Number > target.Placement.Number && !target.Placement.HasMerge() &&
 		slices.Equal(source.Aggregators, target.Aggregators) && len(source.Placement.Shards) == len(target.Placement.Shards) {
-		target.Placement = source.Placement
+		target.Placement, merge.PlacementSource = source.Placement, holder.Snapshot.HeadHash()
 	}
 }
 

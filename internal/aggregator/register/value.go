@@ -153,7 +153,9 @@ func (v *Value) buildAdoption(joined *signed.Snapshot, usedRevision uint64) (*Va
 		return nil, err
 	}
 	previous := v.Catalog.Placement
-	if v.Snapshot != nil {
+	if joined.HasSupersededPlacement(v.Snapshot, v.Catalog.Placement) {
+		previous = catalog.Placement
+	} else if v.Snapshot != nil {
 		previous = v.Snapshot.GetPlacement()
 	}
 	part := &unsignedPart{

@@ -33,6 +33,9 @@ type Header struct {
 	NewStoreShards []chain.ShardCode `json:"new_store_shards,omitempty"`
 	// ReadmittedStores has, in a merge, the stores that a restore took for retired while another branch changed them.
 	ReadmittedStores []chain.StoreCode `json:"readmitted_stores,omitempty"`
+	// PlacementSource is, in a recovery that has copied Placement from a holder without a quorum, the head under which
+	// the aggregators had committed it.
+	PlacementSource Hash `json:"placement_source,omitzero"`
 	// RevokedSerials and RevokedTokenDigests are the revocations that this edit adds. So no descendant can undo one, and
 	// a revocation costs each gateway only a header.
 	RevokedSerials      []string `json:"revoked_serials,omitempty"`

@@ -20,6 +20,8 @@ type Merge struct {
 	ContestedSettings []string
 	// IsCentralMissing means that no holder had the central sections of some merged head.
 	IsCentralMissing bool
+	// PlacementSource is the result's Header.PlacementSource, which the caller sets.
+	PlacementSource Hash
 
 	// branches ascend by their last change of the shared sections. None contains another.
 	branches []*Snapshot
@@ -82,7 +84,8 @@ func (m *Merge) Recover(key crypto.Signer) (*Snapshot, error) {
 	for _, branch := range m.branches {
 		generation = max(generation, branch.Head().Generation+1)
 	}
-	return signChild(m.union, m.Catalog, Header{Generation: generation, ReadmittedStores: m.readmitted}, key)
+	template := Header{Generation: generation, ReadmittedStores: m.readmitted, PlacementSource: m.PlacementSource}
+	return signChild(m.union, m.Catalog, template, key)
 }
 
 // joinBranches returns one snapshot for each head that no other contains, with the objects of its ancestors. The first

@@ -73,6 +73,7 @@ func signChild(base *Snapshot, next *chain.Catalog, template Header, key crypto.
 		ChainID: next.ChainID, Revision: next.Revision, Generation: template.Generation, Parents: base.history.listTips(),
 		Shared: child.shared.hash, Placement: child.placement.hash, Central: child.central.hash,
 		StoreCount: len(next.Stores), MinEpoch: next.MinEpoch, ReadmittedStores: template.ReadmittedStores,
+		PlacementSource: template.PlacementSource,
 	}}
 	previousStoreCount := 0
 	for _, ancestor := range base.history.headers {
