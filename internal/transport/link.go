@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +64,15 @@ func NewLink(address string, config *tls.Config, dial DialFunc, onCatalogRequest
 
 // Close ends the connections.
 func (l *Link) Close() { l.stop() }
+
+// Flush returns once the peer has read the queued live messages, or their stream has broken, or ctx has ended.
+func (l *Link) Flush(ctx context.Context) {
+	openedAt := l.live.openedAt.Load()
+	l.live.addMessage(nil)
+	for openedAt != nil && l.live.openedAt.Load() == openedAt && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+}
 
 // Redial closes the open connections. The link then makes new handshakes.
 func (l *Link) Redial() { l.redialer.closeSockets() }
@@ -156,6 +167,10 @@ func (q *liveQueue) runStream(ctx context.Context, cancel context.CancelFunc, cl
 		case <-ctx.Done():
 			err = ctx.Err()
 		case next := <-q.messages:
+			if next.message == nil { // From Flush. The peer ends the stream after its last message.
+				err = cmp.Or(stream.CloseSend(), io.EOF)
+				break
+			}
 			err = stream.Send(next.message)
 			q.queuedBytes.Add(-int64(next.size))
 		}

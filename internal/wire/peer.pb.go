@@ -525,11 +525,16 @@ type RegisterReport struct {
 	// As in the file register-origin.
 	Origin int64 `protobuf:"fixed64,12,opt,name=origin,proto3" json:"origin,omitempty"`
 	// For each fork that the sender has recorded, as PeerMessage.header_digest.
-	ForkDigests   []uint64 `protobuf:"fixed64,13,rep,packed,name=fork_digests,json=forkDigests,proto3" json:"fork_digests,omitempty"`
-	NeedsReply    bool     `protobuf:"varint,14,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
-	Incarnations  []uint64 `protobuf:"fixed64,15,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForkDigests  []uint64 `protobuf:"fixed64,13,rep,packed,name=fork_digests,json=forkDigests,proto3" json:"fork_digests,omitempty"`
+	NeedsReply   bool     `protobuf:"varint,14,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
+	Incarnations []uint64 `protobuf:"fixed64,15,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// Only in the sender's final report: the voters that may attest its stop.
+	WitnessIds []string `protobuf:"bytes,16,rep,name=witness_ids,json=witnessIds,proto3" json:"witness_ids,omitempty"`
+	// The incarnation and witness_ids of the final report of the receiver's previous process.
+	AttestedIncarnation uint64   `protobuf:"fixed64,17,opt,name=attested_incarnation,json=attestedIncarnation,proto3" json:"attested_incarnation,omitempty"`
+	AttestedWitnessIds  []string `protobuf:"bytes,18,rep,name=attested_witness_ids,json=attestedWitnessIds,proto3" json:"attested_witness_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RegisterReport) Reset() {
@@ -663,6 +668,27 @@ func (x *RegisterReport) GetNeedsReply() bool {
 func (x *RegisterReport) GetIncarnations() []uint64 {
 	if x != nil {
 		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *RegisterReport) GetWitnessIds() []string {
+	if x != nil {
+		return x.WitnessIds
+	}
+	return nil
+}
+
+func (x *RegisterReport) GetAttestedIncarnation() uint64 {
+	if x != nil {
+		return x.AttestedIncarnation
+	}
+	return 0
+}
+
+func (x *RegisterReport) GetAttestedWitnessIds() []string {
+	if x != nil {
+		return x.AttestedWitnessIds
 	}
 	return nil
 }
@@ -1357,7 +1383,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x10accepts_forwards\x18\x0f \x01(\bR\x0facceptsForwards\x12)\n" +
 	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersionB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xc3\x05\n" +
+	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xc9\x06\n" +
 	"\x0eRegisterReport\x12:\n" +
 	"\x06record\x18\x01 \x01(\v2\".storesum.v1.RegisterReport.RecordR\x06record\x12'\n" +
 	"\x0fpromised_number\x18\x02 \x01(\x04R\x0epromisedNumber\x12\x1f\n" +
@@ -1377,7 +1403,11 @@ const file_peer_proto_rawDesc = "" +
 	"\ffork_digests\x18\r \x03(\x06R\vforkDigests\x12\x1f\n" +
 	"\vneeds_reply\x18\x0e \x01(\bR\n" +
 	"needsReply\x12\"\n" +
-	"\fincarnations\x18\x0f \x03(\x06R\fincarnations\x1a\x99\x01\n" +
+	"\fincarnations\x18\x0f \x03(\x06R\fincarnations\x12\x1f\n" +
+	"\vwitness_ids\x18\x10 \x03(\tR\n" +
+	"witnessIds\x121\n" +
+	"\x14attested_incarnation\x18\x11 \x01(\x06R\x13attestedIncarnation\x120\n" +
+	"\x14attested_witness_ids\x18\x12 \x03(\tR\x12attestedWitnessIds\x1a\x99\x01\n" +
 	"\x06Record\x12'\n" +
 	"\x0fheader_revision\x18\x01 \x01(\x04R\x0eheaderRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +

@@ -33,4 +33,5 @@
 //	K4  request.go   an acknowledged value is installed on a majority
 //	K5  learning.go  a node installs only a descendant of its value
 //	K6  quorum.go    no quorum mixes a lost vote with one from after its recovery
+//	K7  stop.go      no process has voted since a stop that enough witnesses attest
 package control

@@ -46,8 +46,10 @@ type Node[V Value[V]] struct {
 	reportCount uint64
 	// isRecovered means that the node is ready under every later record (K2).
 	isRecovered bool
-	// isRecordRecovered means that hasMergedHalf has held under the present record.
+	// isRecordRecovered means that hasMergedHalf or hasMergedWitnesses has held under the present record.
 	isRecordRecovered bool
+	// witnessIDs is set by Stop.
+	witnessIDs []string
 	// sentReport is the report that every peer has been sent.
 	sentReport     Report
 	nextRotationAt time.Duration

@@ -26,6 +26,10 @@ type Report struct {
 	Incarnations []uint64 `json:"incarnations,omitempty"`
 	// NeedsReply asks for a report, which a receiver that finds the sender settled would not send by itself.
 	NeedsReply bool `json:"needs_reply,omitempty"`
+	// WitnessIDs is set only in the final report of a ready voter, and becomes Stop.WitnessIDs.
+	WitnessIDs []string `json:"witness_ids,omitempty"`
+	// AttestedStop is that of the receiver's previous incarnation, if the sender is a witness of it (K7).
+	AttestedStop Stop `json:"attested_stop,omitzero"`
 }
 
 // peer is what this node knows of another.
@@ -39,6 +43,8 @@ type peer struct {
 	// isMerged means that this node holds all that the peer held at some time after this node drew a nonce.
 	isMerged bool
 	nonce    uint64
+	// predecessor is the final report of the incarnation directly before that of report, or zero.
+	predecessor Report
 
 	reportSentAt time.Duration
 	isReportDue  bool
@@ -81,6 +87,9 @@ func (n *Node[V]) HandleReport(nodeID string, report Report) {
 	if p == nil || report.Incarnation == p.report.Incarnation && report.Index <= p.report.Index {
 		return
 	}
+	if report.Incarnation != p.report.Incarnation {
+		p.recordPredecessor()
+	}
 	if report.Incarnation != p.report.Incarnation && !report.IsReady && !n.isReady() {
 		n.restartRecovery()
 	}
@@ -108,7 +117,7 @@ func (n *Node[V]) sendReports() {
 	now, previous := n.GetTime(), n.sentReport
 	report := Report{
 		State: n.state, IsReady: n.isReady(), Incarnation: n.incarnation, Index: n.reportCount,
-		Incarnations: n.listIncarnations(),
+		Incarnations: n.listIncarnations(), WitnessIDs: n.witnessIDs,
 	}
 	hasChanged := report.IsReady != previous.IsReady || !slices.Equal(report.Incarnations, previous.Incarnations) ||
 		report.Record.Compare(previous.Record) != 0 || !previous.includes(report.Vote)
@@ -118,6 +127,7 @@ func (n *Node[V]) sendReports() {
 		if hasChanged || p.isReportDue {
 			report.Nonce, report.NeedsReply = p.nonce, !p.isNeighbour && !n.isSettled(p)
 			report.EchoedNonce, p.isReportDue, p.reportSentAt = p.report.Nonce, false, now
+			report.AttestedStop = n.attestStop(p)
 			n.Host.SendReport(p.id, report)
 		}
 	}

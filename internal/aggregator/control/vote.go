@@ -54,7 +54,7 @@ func (n *Node[V]) joinVotes() {
 		isHeld := p.report.Record.Compare(n.state.Record) < 0 || n.sharesRecord(p) && n.hasJoinedVote(p)
 		p.isMerged = p.isMerged || isHeld && p.isConfirmed()
 	}
-	n.isRecordRecovered = n.isRecordRecovered || !n.isRecovered && n.hasMergedHalf()
+	n.isRecordRecovered = n.isRecordRecovered || !n.isRecovered && (n.hasMergedHalf() || n.hasMergedWitnesses())
 	n.isRecovered = n.isRecovered || n.isReady() && !n.state.hasProposal()
 }
 
@@ -83,7 +83,7 @@ func (n *Node[V]) saveVote(vote Vote) bool {
 // this node has since merged the state of every voter, or of a ready half (K6). Of an even number of members, a quorum
 // has two that have lost nothing, so under K6 all voters but one are enough too. If none of them had a proposal, the
 // record had no successor when this process started, so no earlier incarnation can have voted under a later record
-// (isRecovered).
+// (isRecovered). After a clean stop, its witnesses hold the votes too (K7).
 func (n *Node[V]) isReady() bool {
 	if n.isRecovered || n.isRecordRecovered {
 		return true

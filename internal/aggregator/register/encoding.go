@@ -91,7 +91,8 @@ func encodeReport(report control.Report) *wire.RegisterReport {
 		PromisedNumber: report.Promised.Number, PromisedId: report.Promised.ID,
 		AcceptedNumber: report.Accepted.Number, AcceptedId: report.Accepted.ID,
 		Incarnation: report.Incarnation, Index: report.Index, Nonce: report.Nonce, EchoedNonce: report.EchoedNonce,
-		NeedsReply: report.NeedsReply, Incarnations: report.Incarnations,
+		NeedsReply: report.NeedsReply, Incarnations: report.Incarnations, WitnessIds: report.WitnessIDs,
+		AttestedIncarnation: report.AttestedStop.Incarnation, AttestedWitnessIds: report.AttestedStop.WitnessIDs,
 	}
 }
 
@@ -103,7 +104,8 @@ func decodeReport(encoded *wire.RegisterReport) control.Report {
 	report := control.Report{
 		IsReady: encoded.Ready, Incarnation: encoded.Incarnation, Index: encoded.Index,
 		Nonce: encoded.Nonce, EchoedNonce: encoded.EchoedNonce, NeedsReply: encoded.NeedsReply,
-		Incarnations: encoded.Incarnations,
+		Incarnations: encoded.Incarnations, WitnessIDs: encoded.WitnessIds,
+		AttestedStop: control.Stop{Incarnation: encoded.AttestedIncarnation, WitnessIDs: encoded.AttestedWitnessIds},
 	}
 	report.Record, report.Proposal = decodeRecord(encoded.Record), decodeRecord(encoded.Proposal)
 	report.Promised = control.Ballot{Number: encoded.PromisedNumber, ID: encoded.PromisedId}

@@ -106,6 +106,7 @@ func (r *Register) Run(ctx context.Context) {
 		r.publishStatus()
 		select {
 		case <-ctx.Done():
+			r.core.Stop()
 			return
 		case <-ticks:
 		case task := <-r.tasks:

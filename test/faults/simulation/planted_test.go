@@ -67,6 +67,11 @@ var plantedRegisterBugs = []plantedBug{
 	{"a fork is installed", "../control/learning.go", "n.value.CheckSuccessor(value)", "error(nil)"},
 }
 
+var plantedStopBugs = []plantedBug{
+	{"two sets of witnesses are disjoint", "../control/stop.go", " && 2*witnessCount > len(stop.WitnessIDs)", ""},
+	{"any count of witnesses is enough", "../control/stop.go", "n.isMajority(witnessCount+1) ||", "true ||"},
+}
+
 var failurePattern = regexp.MustCompile(`seed \d+: at .*`)
 
 // TestPlantedBugsAreCaught requires the seeds of TestPromisesHoldUnderFaults to fail on a build with each bug.
@@ -88,6 +93,10 @@ func TestPlantedConfirmationBugsAreCaught(t *testing.T) {
 
 func TestPlantedRegisterBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestRegisterHoldsUnderFaults", plantedRegisterBugs)
+}
+
+func TestPlantedStopBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestNoProcessRecoversFromAStopThatAnEditHasFollowed", plantedStopBugs)
 }
 
 func TestPlantedReservedVersionBugsAreCaught(t *testing.T) {

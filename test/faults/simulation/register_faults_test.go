@@ -51,6 +51,9 @@ func (w *registerWorld) injectFaultAfterSave(n *registerNode) {
 }
 
 func (w *registerWorld) crashNode(n *registerNode) {
+	if n.hasCleanStops && w.random.IntN(4) > 0 {
+		n.stopProcess()
+	}
 	w.recordEvent("crash", n.id)
 	n.process = nil
 	w.schedule(w.drawOutage(), n.startProcess)

@@ -86,6 +86,8 @@ type registerNode struct {
 	// hasLostData is set from a change of the disk until the node is ready under the newest record.
 	hasLostData            bool
 	pausedUntil, fullUntil time.Duration
+	// hasCleanStops makes most processes send a final report before they end.
+	hasCleanStops bool
 }
 
 func (n *registerNode) startProcess() {

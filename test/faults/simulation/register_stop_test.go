@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// stopProcess ends the process after its final report.
+func (n *registerNode) stopProcess() {
+	if n.process != nil {
+		n.world.recordEvent("clean stop", n.id)
+		n.process.Stop()
+		n.process = nil
+	}
+}
+
+// isolateNodes ends every partition, and separates nodes from the others.
+func (w *registerWorld) isolateNodes(nodes []*registerNode) {
+	clear(w.cutUntil)
+	for _, inside := range nodes {
+		for _, outside := range w.nodes {
+			if !slices.Contains(nodes, outside) {
+				w.cutUntil[[2]string{inside.id, outside.id}] = w.now + time.Hour
+				w.cutUntil[[2]string{outside.id, inside.id}] = w.now + time.Hour
+			}
+		}
+	}
+}
+
+func TestRegisterHoldsWithCleanStops(t *testing.T) {
+	runFewerSeeds(t, func(seed uint64) *scheduler {
+		w := newSizedRegisterWorld(seed, 3, 4, 5, 5)
+		for _, n := range w.nodes {
+			n.hasCleanStops = true
+		}
+		return w.runFaults()
+	}, "edit", "placement change", "clean stop", "old disk")
+}
+
+func TestMembersRecoverAfterCleanStopsBesideDeadMembers(t *testing.T) {
+	// Each has the number of members, of those that are dead, and of those that then restart together.
+	cases := [][3]int{{4, 2, 1}, {5, 2, 1}, {5, 1, 2}, {7, 3, 1}, {9, 3, 2}}
+	runFewerSeeds(t, func(seed uint64) *scheduler {
+		counts := cases[seed%uint64(len(cases))]
+		w := newHealthyRegisterWorld(seed, counts[0])
+		order := w.random.Perm(counts[0])
+		for _, index := range order[:counts[1]] {
+			w.nodes[index].process = nil
+		}
+		w.runUntil(w.now + 2*maxOutage)
+		restarted := order[counts[1]:][:counts[2]]
+		for _, index := range restarted {
+			w.nodes[index].stopProcess()
+		}
+		w.runUntil(w.now + time.Second + w.drawDuration(maxOutage))
+		for _, index := range restarted {
+			w.nodes[index].registerDisk = w.nodes[index].images[0]
+			w.nodes[index].startProcess()
+		}
+		for _, index := range restarted {
+			w.runUntilTrue("recovery", func() bool { return w.nodes[index].process.GetStatus().IsRecovered })
+		}
+		return w.scheduler
+	}, "clean stop")
+}
+
+// One member restarts again and again on the same copy of its disk, each time beside other peers, and tries an edit.
+func TestNoProcessRecoversFromAStopThatAnEditHasFollowed(t *testing.T) {
+	runSeeds(t, func(seed uint64) *scheduler {
+		w := newHealthyRegisterWorld(seed, 4, 5, 5, 5, 6, 7)
+		w.isHealed = false // No fault is scheduled, but links can be cut.
+		n, peers := w.nodes[0], slices.Clone(w.nodes[1:len(w.nodes)-1])
+		image := n.registerDisk
+		for round := range 6 {
+			if round == 0 || w.random.IntN(3) == 0 {
+				n.stopProcess()
+			}
+			n.process = nil
+			w.runUntil(w.now + 100*time.Millisecond)
+			if round%2 == 0 {
+				w.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+			} else {
+				slices.Reverse(peers)
+			}
+			w.isolateNodes(append([]*registerNode{n}, peers[:1+w.random.IntN(len(peers)-1)]...))
+			expected := w.newest
+			n.registerDisk = image
+			n.startProcess()
+			w.runUntil(w.now + 700*time.Millisecond)
+			if n.process.GetStatus().IsRecovered {
+				w.recordEvent("recovery")
+				if n.getRecord().Compare(expected) < 0 {
+					w.reportFailure("%s recovers under %v after %v", n.id, n.getRecord(), expected)
+				}
+			}
+			if w.random.IntN(2) == 0 { // The peers that have seen this process may miss its edit.
+				w.isolateNodes(append([]*registerNode{n}, peers[1+w.random.IntN(len(peers)-1):]...))
+			}
+			n.runStep(func() { n.commitCatalog(n.catalog, w.buildSignedChild(n.catalog), func() { w.recordEvent("edit") }) })
+			w.runUntil(w.now + w.drawDuration(3*time.Second))
+			if w.random.IntN(3) == 0 {
+				image = n.registerDisk
+			}
+		}
+		return w.scheduler
+	}, "clean stop", "recovery")
+}
