@@ -91,6 +91,15 @@ func (d *Directory) AddCertificates(catalog *chain.Catalog) {
 	}
 }
 
+// ListRevokedCatalogNodes is ListRevokedNodes for the certificates and revocations of catalog.
+func ListRevokedCatalogNodes(catalog *chain.Catalog) map[pki.Node]bool {
+	var issued []pki.Identity
+	for _, certificate := range catalog.Certificates {
+		issued = append(issued, DescribeCertificate(certificate))
+	}
+	return ListRevokedNodes(issued, catalog.RevokedSerials)
+}
+
 // learnIssued adds the certificates that other copies of the directory have issued.
 func (a *authority) learnIssued(certificates []chain.Certificate) {
 	isKnown := make(map[string]bool, len(a.issued.Certificates))

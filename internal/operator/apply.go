@@ -81,6 +81,7 @@ func (o *Operator) applyFile(
 		}
 		*next, relisted = *compiled, listRelistedStores(current.Catalog, compiled)
 		o.markRemovedSales(ctx, next)
+		o.retireRevokedStores(ctx, next)
 		if err := adjust(file, next); err != nil {
 			return nil, err
 		}

@@ -22,13 +22,7 @@ func retireStore(next *chain.Catalog, store *chain.Store) {
 // valid one.
 func (o *Operator) addCertificates(next *chain.Catalog) {
 	o.directory.AddCertificates(next)
-	var issued []pki.Identity
-	for _, certificate := range next.Certificates {
-		if !certificate.IsAggregator {
-			issued = append(issued, bundle.DescribeCertificate(certificate))
-		}
-	}
-	isRevoked := bundle.ListRevokedNodes(issued, next.RevokedSerials)
+	isRevoked := bundle.ListRevokedCatalogNodes(next)
 	for code, store := range next.Stores {
 		if areAllRevoked, hasCertificate := isRevoked[pki.Node{ID: store.ID}]; hasCertificate && !areAllRevoked {
 			next.Stores[code].Retirement = chain.Retirement{}

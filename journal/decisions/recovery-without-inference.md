@@ -27,6 +27,6 @@ If the search fails, both have changed some field. Refusing would block the one 
 
 ## Costs
 
-- A store that an earlier release has revoked is unavailable after a restore, until the operator accepts it or has revoked it again before the backup.
+- A store that an earlier release has revoked is unavailable after a restore, until the operator accepts it, unless `cluster apply` has [migrated it](../bugs/upgrade-loses-retirements.md) before the backup.
 - A revocation changes the store's entry. After the loss of all disks and bundles, that entry is missing until the next `cluster apply`.
 - Two branches that have both changed categories or aggregators make all their differing settings contested.

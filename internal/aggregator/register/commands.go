@@ -101,7 +101,7 @@ func (r *Register) buildSuccessor(current *Value, update *signed.Update) (*Value
 	}
 	next, err := newSignedValue(snapshot, nil)
 	if err == nil {
-		err = cmp.Or(current.checkEdit(next), snapshot.CheckSize())
+		err = cmp.Or(current.checkEdit(next), checkRetirementsKept(current.Catalog, next.Catalog), snapshot.CheckSize())
 	}
 	return r.continueExclusions(next, err)
 }
