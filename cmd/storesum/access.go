@@ -49,9 +49,9 @@ func addGatewayFlags(command *cobra.Command, access *inspect.Access) {
 }
 
 // followRevision updates an output directory that lacks revision, which another copy of it has committed. The next
-// command then sends no token to a node that the revision has revoked.
+// command then sends no token to a node that the revision has revoked. The update sends the operator token to the
+// directory's aggregators, so a command that does not otherwise use that token only warns.
 func followRevision(ctx context.Context, access *inspect.Access, revision uint64) {
-	const timeout = 5 * time.Second
 	if len(access.AggregatorAddresses) > 0 || !bundle.IsOutputDirectory(access.Directory) {
 		return
 	}
@@ -59,16 +59,25 @@ func followRevision(ctx context.Context, access *inspect.Access, revision uint64
 	if err != nil || cached.Revision >= revision {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	o, err := operator.Open(access.Directory, io.Discard)
-	if err == nil {
-		err = errors.Join(o.RefreshCache(ctx), o.Close())
+	err = errors.New("run storesum status there, with its own token files")
+	if access.TokenFileName == bundle.OperatorTokenFile && access.TokenPath == "" && access.Token == "" {
+		err = refreshOutputDirectory(ctx, access.Directory)
 	}
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "storesum: warning: %s lacks chain revision %d, and so any revocation in it: %v\n",
 			access.Directory, revision, err)
 	}
+}
+
+func refreshOutputDirectory(ctx context.Context, directory string) error {
+	const timeout = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	o, err := operator.Open(directory, io.Discard)
+	if err != nil {
+		return err
+	}
+	return errors.Join(o.RefreshCache(ctx), o.Close())
 }
 
 func printIndentedJSON(command *cobra.Command, value any) error {

@@ -46,6 +46,9 @@ type trustedClock struct {
 	downtimes []privacy.Downtime
 	// jumps has the intervals that the wall clock has skipped ahead of now, as in a suspension. They mark days.
 	jumps []privacy.Downtime
+	// refutedJumps are those after which an aggregator's clock has agreed with now. They mark no further day, unless
+	// the wall clock is confirmed after all.
+	refutedJumps []privacy.Downtime
 	// wall is the last reading of the wall clock.
 	wall time.Time
 	// restart runs from the previous process's last saved time to this one's start, however short that is. Its end is an
@@ -128,6 +131,16 @@ func (c *trustedClock) recordJump(wall time.Time, runningTime time.Duration) {
 	c.wall = wall
 }
 
+// refuteJumps ends the jumps at the trusted time, since no time was skipped if an aggregator's clock agrees with that.
+func (c *trustedClock) refuteJumps() {
+	for index, jump := range c.jumps {
+		if jump.End > c.now.Unix() {
+			c.refutedJumps = append(c.refutedJumps, jump)
+			c.jumps[index].End = c.now.Unix()
+		}
+	}
+}
+
 // listDowntimes returns the restart and the jumps, which may overlap, up to the trusted time. saved is the last trusted
 // time on disk.
 func (c *trustedClock) listDowntimes(saved time.Time) (downtimes []privacy.Downtime) {
@@ -184,8 +197,12 @@ func (c *trustedClock) readTime() clockReading {
 		c.agreed = c.agreed.Add(elapsed - c.elapsed)
 	}
 	c.elapsed = elapsed
+	if doClocksAgree(c.now, wall) {
+		c.refutedJumps = nil
+	}
 	isConfirmed := doClocksAgree(c.central, wall)
 	if isConfirmed {
+		c.jumps, c.refutedJumps = append(c.jumps, c.refutedJumps...), nil
 		c.central = time.Time{}
 		c.stepTo(wall)
 	} else if doClocksAgree(c.now, wall) {
@@ -237,6 +254,8 @@ func (g *Gateway) ObserveCentralTime(central time.Time) {
 		g.clock.agreed, isAgreed = central, true
 	case g.ackedVersion == 0 && reading.now.Sub(central) > clockTolerance:
 		g.clock.stepTo(central)
+	case doClocksAgree(reading.now, central):
+		g.clock.refuteJumps()
 	}
 	g.clock.central = central
 	g.mutex.Unlock()

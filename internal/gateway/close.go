@@ -95,13 +95,14 @@ func (g *Gateway) CloseDays(totals map[cell.Day]ControlTotals, options CloseOpti
 	days, results := slices.Sorted(maps.Keys(totals)), map[cell.Day]DayClose{}
 	version, err := g.updateState(func(e *engine) error {
 		comparedDays, err := e.prepareCloses(days, totals, options)
-		isOpen := func(day cell.Day) bool { return !e.buffer.HasClosed(day) }
+		// Totals past the limit need a release too, which can start a mismatch, or the reply could deny one.
+		needsRun := func(day cell.Day) bool { return !e.buffer.HasClosed(day) || totals[day] != ControlTotals{} }
 		switch {
 		case err != nil:
 			return err
 		case options.IsCallerLocal:
 			err = e.runRelease(privacy.RunOptions{CloseDays: days})
-		case options.ForcesRun || len(comparedDays) > 0 || slices.ContainsFunc(days, isOpen):
+		case options.ForcesRun || len(comparedDays) > 0 || slices.ContainsFunc(days, needsRun):
 			err = e.runRemoteRelease(privacy.RunOptions{CloseDays: days}, comparedDays)
 		}
 		waitingVoidCounts := e.countWaitingVoids()

@@ -5,6 +5,7 @@ package gateway
 // and amounts. See journal/decisions/derived-ids.md.
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -43,6 +44,9 @@ type amountsKey struct {
 
 func getAmountsKey(r *link.Record) amountsKey {
 	described := describeRecord(r)
+	if described.Type == pos.Void { // Only a void without an original keeps its lines.
+		return amountsKey{Type: pos.Void, UnixTime: r.Time}
+	}
 	return amountsKey{described.Type, r.Time, described.AmountCents, described.Units}
 }
 
@@ -179,7 +183,24 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 	return nil, rejected
 }
 
-// checkWaitingVoids precedes each release. It removes each till's waiting void that an import has recorded too.
+// mayRepeatImportedVoid reports whether void, a till's with lines and without an original, has the second of an
+// imported void, or its minute and amount.
+func (e *engine) mayRepeatImportedVoid(void *link.Record) (bool, error) {
+	if void.HasDerivedID || void.SuffixBytes > 0 {
+		return false, nil
+	}
+	copies, err := e.listDerivedCopies(getAmountsKey(void))
+	for _, other := range copies {
+		original, err := e.links.FindOriginal(other.OriginalID)
+		if err != nil || other.Time == void.Time || cmp.Or(original, other).SumLines().Cents == void.SumLines().Cents {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// checkWaitingVoids precedes each release. It removes each till's void without an original that an import has recorded
+// too. Such a void waits, or is a conflict if its sale is one.
 func (e *engine) checkWaitingVoids() error {
 	defer e.pruneDerivedDays()
 	var sequences []int64
@@ -188,7 +209,7 @@ func (e *engine) checkWaitingVoids() error {
 		if entry.isWaitingVoid() && entry.HasDerivedID {
 			e.checkImportedVoid(entry)
 		}
-		if !entry.isWaitingVoid() || entry.HasDerivedID || len(e.state.DerivedDays) == 0 {
+		if !entry.isVoid() || entry.HasDerivedID || len(e.state.DerivedDays) == 0 {
 			continue
 		}
 		isImported, err := e.checkWaitingVoid(entry)
@@ -205,6 +226,12 @@ func (e *engine) checkWaitingVoids() error {
 // checkWaitingVoid reports whether an import has a void at the time of entry, and the tills' count has no other. If
 // not, it makes gaps of the days on which the original can be recorded under a derived id.
 func (e *engine) checkWaitingVoid(entry *RejectedEntry) (isImported bool, _ error) {
+	if !entry.isWaitingVoid() {
+		original, err := e.links.FindOriginal(entry.Transaction.OriginalID)
+		if original != nil || err != nil || entry.Code != CodeConflict {
+			return false, err
+		}
+	}
 	voidTime := entry.Transaction.Time
 	copies, err := e.listDerivedCopies(amountsKey{Type: pos.Void, UnixTime: voidTime.Unix()})
 	if err != nil {
@@ -214,6 +241,8 @@ func (e *engine) checkWaitingVoid(entry *RejectedEntry) (isImported bool, _ erro
 	if count := e.getStatedTotals(voidDay).TransactionCount; len(copies) > 0 && count != nil &&
 		*count == e.state.Received[voidDay].TransactionCount {
 		return true, nil
+	} else if !entry.isWaitingVoid() {
+		return false, nil
 	}
 	days := e.getVoidableDays(entry)
 	for _, day := range slices.Sorted(maps.Keys(e.state.DerivedDays)) {

@@ -272,6 +272,7 @@ func (e *engine) saveCheckpoint() error {
 		}
 	}
 	e.state.Log.End, e.needsCheckpoint = e.log.GetEnd(), false
+	e.state.Privacy = new(e.catalog.Privacy)
 	state, err := json.Marshal(&e.state)
 	if err != nil {
 		return err

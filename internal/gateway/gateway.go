@@ -59,8 +59,8 @@ type session struct {
 	published *wire.Summary
 	// committedLogEnd is the end of the log as of the last commit or recovery.
 	committedLogEnd txlog.Position
-	// startLogEnd is the end of the log with which this process started.
-	startLogEnd txlog.Position
+	// startLogEnd is the end of the log with which this process started. It is nil after the process's first claim.
+	startLogEnd *txlog.Position
 	// hasClaimed is set once this process has checked its disk against the central state, and saved an epoch.
 	hasClaimed bool
 	// failedBatchDays are the days on which this process failed to save a batch. For a till, that is a downtime.
@@ -113,7 +113,7 @@ func Open(config Config) (*Gateway, error) {
 	if err := g.recoverEngine(); err != nil {
 		return nil, err
 	}
-	g.startLogEnd = g.committedLogEnd
+	g.startLogEnd = new(g.committedLogEnd)
 	if g.RunDueReleases() == nil { // It logs a failure. A gateway must start on a full disk.
 		g.ensureRunningMark()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // importState is the part of a checkpoint that describes imports.
@@ -51,8 +52,10 @@ func (e *engine) noteRevisedDays(r *link.Record) {
 func (e *engine) listRevisedDays() (days daySet) {
 	waitingVoidCounts := e.countWaitingVoids()
 	for day, revised := range e.state.RevisedDays {
+		// A clearing discards the totals that differed, which proves nothing.
+		isCleared := e.builder.gaps[wire.Gap_CLEARED].contains(day) && !e.state.VerifiedDays.contains(day)
 		switch {
-		case e.state.UnverifiedDays.contains(day), e.findControlDifferences(day, waitingVoidCounts[day]) != nil:
+		case isCleared, e.state.UnverifiedDays.contains(day), e.findControlDifferences(day, waitingVoidCounts[day]) != nil:
 			days.addAll(revised)
 		case len(revised) > 0: // A verified day without any may be about to get its import.
 			delete(e.state.RevisedDays, day)

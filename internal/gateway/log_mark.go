@@ -5,6 +5,7 @@ package gateway
 // encrypted afresh each time, or it would time and size single baskets.
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
@@ -14,11 +15,14 @@ import (
 	"github.com/storesum/storesum/internal/txlog"
 )
 
-// A mark is one AES block: the position as 10 little-endian bytes, and 6 random ones. The position's upper 4 bytes are
-// zero, which tells a mark under another disk's key.
+// A mark is one AES block: the position in 6 little-endian bytes, the epoch in 4, and 6 random ones.
 const (
+	logMarkEpochOffset = 6
 	logMarkNonceOffset = 10
 	maxMarkedPosition  = 1 << 48
+	// maxMarkedEpochLead bounds how far a mark's epoch can be past this disk's. Any other mark is under another disk's
+	// key, or precedes this disk's last claim.
+	maxMarkedEpochLead = 1 << 12
 )
 
 func (e *engine) newLogMarkCipher() cipher.Block {
@@ -31,18 +35,19 @@ func (e *engine) newLogMarkCipher() cipher.Block {
 func (g *Gateway) GetLogMark() []byte {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.engine == nil || !g.hasClaimed {
+	if g.engine == nil || !g.hasClaimed || g.startLogEnd != nil {
 		return nil
 	}
 	mark := make([]byte, aes.BlockSize)
 	binary.LittleEndian.PutUint64(mark, uint64(g.committedLogEnd))
+	binary.LittleEndian.PutUint32(mark[logMarkEpochOffset:], uint32(g.engine.state.Epoch))
 	_, _ = rand.Read(mark[logMarkNonceOffset:]) // It never fails.
 	g.engine.newLogMarkCipher().Encrypt(mark, mark)
 	return mark
 }
 
-// CheckLogMark implements uplink.LogMarkSource. A mark past the log with which this process started makes the
-// directory a copy, whose days become gaps at the claim.
+// CheckLogMark implements uplink.LogMarkSource. A mark past the log of the first start since the last claim makes
+// the directory a copy, whose days become gaps at the claim.
 func (g *Gateway) CheckLogMark(mark []byte) error {
 	if len(mark) != aes.BlockSize {
 		return nil
@@ -50,16 +55,20 @@ func (g *Gateway) CheckLogMark(mark []byte) error {
 	_, err := g.updateState(func(e *engine) error {
 		var plaintext [aes.BlockSize]byte
 		e.newLogMarkCipher().Decrypt(plaintext[:], mark)
-		position := binary.LittleEndian.Uint64(plaintext[:])
-		isOwnMark := position < maxMarkedPosition && binary.LittleEndian.Uint16(plaintext[8:]) == 0
-		if !isOwnMark || e.hasClaimed || e.rebuildCount > 0 || txlog.Position(position) <= e.startLogEnd {
+		position := txlog.Position(binary.LittleEndian.Uint64(plaintext[:]) % maxMarkedPosition)
+		epochLead := binary.LittleEndian.Uint32(plaintext[logMarkEpochOffset:]) - uint32(e.state.Epoch)
+		if epochLead >= maxMarkedEpochLead || e.startLogEnd == nil || e.rebuildCount > 0 {
+			return nil
+		}
+		startPosition := *cmp.Or(e.state.UnverifiedLogEnd, e.startLogEnd)
+		if position <= startPosition {
 			return nil
 		}
 		start := e.clock.getStartTime().Unix()
 		e.state.CopiedDays.add(e.getDay(minNonzero(e.state.UnverifiedSince, start)), e.getDay(start))
 		e.needsCheckpoint = true
 		e.logger.Warn("the log was longer at an earlier heartbeat, so this disk has returned to a snapshot",
-			"marked_position", position, "start_position", e.startLogEnd)
+			"marked_position", position, "start_position", startPosition)
 		return nil
 	})
 	return err

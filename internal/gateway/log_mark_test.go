@@ -56,3 +56,68 @@ func TestLogMarkRevealsOnlyTheReturnToASnapshot(t *testing.T) {
 		})
 	}
 }
+
+// newClaimedStore returns a store whose restarts mark no day.
+func newClaimedStore(t *testing.T) *testStore {
+	t.Helper()
+	s := newTestStore(t)
+	s.editStore(func(store *chain.Store) { store.TillsRetry = true })
+	s.tradeDays(0, 1)
+	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 1))
+	return s
+}
+
+func (s *testStore) restartAfterASecond(files map[string][]byte) {
+	s.config.ManualTime = s.clock.now.Add(time.Second)
+	s.restart(files)
+}
+
+func TestLogMarkRevealsASnapshotAfterOfflineRestarts(t *testing.T) {
+	for isRolledBack, expected := range map[bool]string{true: "gateway_replaced 2..2", false: ""} {
+		s := newClaimedStore(t)
+		files := s.disk.CopyFiles()
+		s.send(newSales("late", 3, 12*time.Hour)...)
+		mark := s.GetLogMark()
+		if !isRolledBack {
+			files = s.disk.CopyAfterPowerLoss(nil)
+		}
+		s.restartAfterASecond(files)
+		s.send(newSales("current", 30, 2*oneDay+7*time.Hour)...)
+		s.restartAfterASecond(s.disk.CopyAfterPowerLoss(nil))
+		s.requireNoError(s.CheckLogMark(mark))
+		s.runProtocol(uplink.NewProtocol(0, s.Gateway, 2))
+		s.requireGaps(expected)
+
+		mark = s.GetLogMark() // The claim ends the use of the first start's position.
+		s.restartAfterASecond(s.disk.CopyAfterPowerLoss(nil))
+		s.requireNoError(s.CheckLogMark(mark))
+		if days := s.engine.state.CopiedDays; len(days) > 0 {
+			t.Errorf("CopiedDays is %v after a plain restart", days)
+		}
+	}
+}
+
+func TestLogMarkOfAnEarlierEpochIsIgnored(t *testing.T) {
+	s := newClaimedStore(t)
+	files := s.disk.CopyFiles()
+	s.send(newSales("late", 300, 12*time.Hour)...)
+	staleMark := s.GetLogMark()
+	s.restartAfterASecond(files)
+	s.requireNoError(s.CheckLogMark(staleMark))
+	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 2))
+	s.restartAfterASecond(s.disk.CopyAfterPowerLoss(nil))
+	s.requireNoError(s.CheckLogMark(staleMark))
+	if days := s.engine.state.CopiedDays; len(days) > 0 {
+		t.Errorf("CopiedDays is %v, expected none for a mark that precedes the last claim", days)
+	}
+}
+
+func TestOwnLogMarkAfterAFailedClaimIsIgnored(t *testing.T) {
+	s := newClaimedStore(t)
+	mark := s.GetLogMark()
+	s.hasClaimed = false // As after a failure of SaveEpoch.
+	s.requireNoError(s.CheckLogMark(mark))
+	if days := s.engine.state.CopiedDays; len(days) > 0 {
+		t.Errorf("CopiedDays is %v, expected none for this process's own mark", days)
+	}
+}

@@ -81,6 +81,7 @@ func (s *session) discardDerivedFiles() error {
 		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
 		rebuilt.coverageState, rebuilt.Epoch = saved.state.coverageState, saved.state.Epoch
 		rebuilt.LostRanges, rebuilt.UnverifiedDays = saved.state.LostRanges, saved.state.UnverifiedDays
+		rebuilt.importState, rebuilt.DerivedDays = saved.state.importState, nil // The log gives those again.
 	case !errors.Is(err, encoding.ErrDamaged):
 		return err
 	default:

@@ -239,6 +239,9 @@ func (e *engine) loadCheckpoint(saved *checkpoint) (err error) {
 	if err != nil {
 		return fmt.Errorf("file %s is %w: %w", checkpointName, encoding.ErrDamaged, err)
 	}
+	if e.state.Privacy != nil {
+		e.buffer.DiscardLaxerWeeklyRows(*e.state.Privacy)
+	}
 	return nil
 }
 

@@ -24,8 +24,8 @@ type rejectedList struct {
 	EvictedRefunds map[cell.Day]evictedRefunds `json:"evicted_refunds,omitempty"`
 	// EvictedVoids has, by link.HashID of its original's id, the day of each evicted void that was waiting.
 	EvictedVoids map[uint64]cell.Day `json:"evicted_voids,omitempty"`
-	// ClearedRefundDays would have been changed by a refund of a cleared day. Their own control totals do not count it, so
-	// only a clearing ends their gap.
+	// ClearedRefundDays would have been changed by a refund of a cleared day that has left Entries unsaved. Their own
+	// control totals do not count it, so only a clearing ends their gap.
 	ClearedRefundDays daySet `json:"cleared_refund_days,omitempty"`
 	// RemovedConflicts has, by link.HashID, the conflicts that have left Entries, since a void can still mean one.
 	RemovedConflicts map[uint64]removedConflicts `json:"removed_conflicts,omitempty"`
@@ -78,7 +78,9 @@ func (l *rejectedList) listEntryDays() (days daySet) {
 func (l *rejectedList) listVoidDays() daySet {
 	days := slices.Clone(l.ClearedRefundDays)
 	for index := range l.Entries {
-		if entry := &l.Entries[index]; entry.isAnyVoid() {
+		entry := &l.Entries[index]
+		days.addAll(entry.ClearedRefundDays)
+		if entry.isAnyVoid() {
 			entry.addDaysTo(&days)
 		}
 	}

@@ -22,9 +22,11 @@ func (e *engine) listOriginalsOfRejections() error {
 func (l *rejectedList) clearDays(days cell.DayRange) {
 	for index := range l.Entries {
 		entry := &l.Entries[index]
+		entry.ClearedRefundDays = slices.Clone(entry.ClearedRefundDays)
 		if slices.ContainsFunc(append([]cell.Day{entry.Day, entry.OtherDay}, entry.PossibleDays...), days.Contains) {
-			l.ClearedRefundDays.addAll(entry.listChangedDays(days))
+			entry.ClearedRefundDays.addAll(entry.listChangedDays(days))
 		}
+		entry.ClearedRefundDays.remove(days.First, days.Last)
 		if days.Contains(entry.OtherDay) {
 			entry.OtherDay = 0
 		} else if days.Contains(entry.Day) && entry.OtherDay != 0 {
@@ -40,7 +42,13 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 			entry.HidesNoAmount = true
 		}
 	}
-	l.removeEntries(func(entry *RejectedEntry) bool { return days.Contains(entry.Day) && !entry.isWaitingVoid() })
+	l.removeEntries(func(entry *RejectedEntry) bool {
+		isRemoved := days.Contains(entry.Day) && !entry.isWaitingVoid()
+		if isRemoved {
+			l.ClearedRefundDays.addAll(entry.ClearedRefundDays)
+		}
+		return isRemoved
+	})
 	l.clearEvictedRefunds(days)
 	l.ClearedRefundDays.remove(days.First, days.Last)
 	l.EvictedDays.remove(days.First, days.Last)

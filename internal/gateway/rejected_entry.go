@@ -40,6 +40,8 @@ type RejectedEntry struct {
 	// original's links, as of the last release. They are gaps too.
 	ReceiptID   string     `json:"receipt_id,omitempty"`
 	RevisedDays []cell.Day `json:"revised_days,omitempty"`
+	// ClearedRefundDays would be changed by the entry, one of whose own days is cleared. They are gaps until it is saved.
+	ClearedRefundDays daySet `json:"cleared_refund_days,omitempty"`
 	// Transaction is nil for a malformed line, whose shopper id cannot be located and hashed.
 	Transaction *pos.Transaction `json:"transaction,omitempty"`
 }

@@ -73,6 +73,7 @@ func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
 		isEvicted := isSelected(entry)
 		if isEvicted {
 			l.addEvictedRefund(entry)
+			l.ClearedRefundDays.addAll(entry.ClearedRefundDays)
 		}
 		return isEvicted
 	}))

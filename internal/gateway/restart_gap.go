@@ -15,6 +15,9 @@ func (e *engine) recordRestart() {
 	if start := e.clock.restart.Start; start != 0 && !e.hasClaimed && e.state.UnverifiedSince == 0 {
 		e.state.UnverifiedSince, e.needsCheckpoint = start, true
 	}
+	if !e.hasClaimed && e.state.Epoch != 0 && e.state.UnverifiedLogEnd == nil && e.startLogEnd != nil {
+		e.state.UnverifiedLogEnd, e.needsCheckpoint = new(*e.startLogEnd), true
+	}
 }
 
 // AddRestartGap implements uplink.EpochStore.

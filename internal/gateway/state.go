@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/txlog"
 )
@@ -42,6 +43,8 @@ type checkpointState struct {
 	Digests    []versionDigest `json:"digests,omitempty"`
 	Recovery   recovery        `json:"recovery,omitzero"`
 	Quarantine *quarantine     `json:"quarantine,omitempty"`
+	// Privacy has the settings under which the buffer was saved. A start can bring stricter ones.
+	Privacy *chain.Privacy `json:"privacy,omitempty"`
 	// CalendarDigest is that of the last calendar and time zone rules against which the log was checked.
 	CalendarDigest uint64    `json:"calendar_digest,omitempty"`
 	Lanes          laneState `json:"lanes,omitzero"`
@@ -55,6 +58,8 @@ type checkpointState struct {
 	FirstUnsent uint64 `json:"first_unsent,omitempty"`
 	// UnverifiedSince is the start, in Unix seconds, of the first restart since the last claim.
 	UnverifiedSince int64 `json:"unverified_since,omitempty"`
+	// UnverifiedLogEnd is the end of the log at the first start since the last claim, or nil.
+	UnverifiedLogEnd *txlog.Position `json:"unverified_log_end,omitempty"`
 	// AdoptedVersion is the last central version that a restore adopted. The cells descend from it and its ancestors.
 	AdoptedVersion uint64 `json:"adopted_version,omitempty"`
 	// HasSeenCentralLoss is set from a claim at aggregators that have lost every acked version until the next restore.

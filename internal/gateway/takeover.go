@@ -26,13 +26,15 @@ func (g *Gateway) SaveEpoch(epoch, writer uint64) error {
 		}
 		e.addWriter(writer)
 		e.state.Epoch, e.state.FirstUnsent, e.state.UnverifiedSince, e.needsCheckpoint = epoch, 0, 0, true
-		g.hasClaimed, e.state.IsRefolded = true, false
+		g.hasClaimed, e.state.IsRefolded, e.state.UnverifiedLogEnd = true, false, nil
 		return e.listCopiedDaysAsLost()
 	})
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if err != nil {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
 		g.hasClaimed = false
+	} else {
+		g.startLogEnd = nil
 	}
 	return err
 }

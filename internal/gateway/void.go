@@ -13,7 +13,8 @@ import (
 )
 
 // checkVoid drops the lines of a new void that has an original. Any other is a return of its own lines until its
-// original arrives. It is rejected if they refund nothing, or if it may repeat the void of a deleted transaction.
+// original arrives. It is rejected if they refund nothing, or if it may repeat an imported void or that of a deleted
+// transaction.
 func (e *engine) checkVoid(added *link.Record) error {
 	if err := cmp.Or(e.checkSharedOriginalID(added), e.checkVoidedVoid(added)); err != nil {
 		return err
@@ -25,13 +26,17 @@ func (e *engine) checkVoid(added *link.Record) error {
 		isRepeat, err = e.links.IsDeletedOriginalVoided(added.OriginalID)
 		hasAmount = !isRepeat
 	}
+	var mayBeImported bool
+	if hasAmount && original == nil && err == nil {
+		mayBeImported, err = e.mayRepeatImportedVoid(added)
+	}
 	switch {
 	case err != nil:
 		return err
 	case original != nil && !link.PrecedesOriginal(added, original):
 		added.Lines = nil
 		return e.checkDeletedVoidedSale(original)
-	case hasAmount && added.SumLines().Cents > 0:
+	case hasAmount && !mayBeImported && added.SumLines().Cents > 0:
 		return nil
 	case original != nil:
 		rejected := newRejection(CodeInvalid, "the void is dated over %d minutes before the transaction with its "+

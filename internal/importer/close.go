@@ -45,7 +45,7 @@ func (s *sender) closeBatch(ctx context.Context, days []cell.Day, totals map[cel
 	}
 	for _, day := range days {
 		if mismatch := reply.Days[day]; len(mismatch.DifferingFields) > 0 {
-			mismatch.Date, mismatch.Totals = day.String(), sent[day]
+			mismatch.Date, mismatch.Totals, mismatch.isAsserted = day.String(), sent[day], slices.Contains(assertedDays, day)
 			s.report.Mismatches = append(s.report.Mismatches, mismatch)
 		} else if totals[day] != nil {
 			s.report.VerifiedDays = append(s.report.VerifiedDays, day.String())

@@ -58,16 +58,21 @@ type Mismatch struct {
 	DifferingFields []string         `json:"differing_fields"`
 	// Differences holds each total less the sum of the transactions. A remote import gets none.
 	Differences dayreport.Totals `json:"differences,omitempty"`
+
+	// isAsserted is set if Totals are the files' own sums. The gateway compares the tills' totals where it has any.
+	isAsserted bool
 }
 
 func newRefusal(day cell.Day, totals, differences dayreport.Totals) Mismatch {
-	return Mismatch{day.String(), true, totals, slices.Sorted(maps.Keys(differences)), differences}
+	return Mismatch{day.String(), true, totals, slices.Sorted(maps.Keys(differences)), differences, false}
 }
 
 func (m Mismatch) String() string {
 	fields := slices.Clone(m.DifferingFields)
 	for index, field := range fields {
-		if total, isStated := m.Totals[field]; isStated && m.Differences != nil {
+		if m.isAsserted && m.Differences != nil {
+			fields[index] = fmt.Sprintf("%s differs by %+d", field, -m.Differences[field])
+		} else if total, isStated := m.Totals[field]; isStated && m.Differences != nil {
 			fields[index] = fmt.Sprintf("%s is %d, expected %d (%+d)", field, total-m.Differences[field], total,
 				-m.Differences[field])
 		}
@@ -75,6 +80,8 @@ func (m Mismatch) String() string {
 	outcome := "differs from its totals and is a gap"
 	if m.IsRefused {
 		outcome = "is refused, since it would differ from its totals"
+	} else if m.isAsserted {
+		outcome = "differs from its totals and is a gap (only --totals replaces those that the gateway has)"
 	}
 	return fmt.Sprintf("%s %s: %s", m.Date, outcome, strings.Join(fields, "; "))
 }

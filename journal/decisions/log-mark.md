@@ -2,7 +2,7 @@
 
 A gateway's return to a snapshot was listed as a limit, because it equals a restart. An independent reviewer (a model) noted that this holds only offline: a connected gateway sends a heartbeat every 20 s.
 
-Each heartbeat after the claim now carries the end of the log. The aggregator returns the last one to a hello without a mark. If it is past the log with which the process started, the directory counts as a copy, and the claim lists the days.
+Each heartbeat after the claim now carries the end of the log. The aggregator returns the last one to a hello without a mark. If it is past the log of the first start since the last claim, and its epoch is not older than the disk's, the directory counts as a copy, and the claim lists the days.
 
 | Choice | Rejected option | Why |
 |---|---|---|
@@ -12,4 +12,4 @@ Each heartbeat after the claim now carries the end of the log. The aggregator re
 
 It costs 18 bytes a heartbeat, and 16 bytes and a map entry for each store at an aggregator.
 
-It misses the last 20 s, an offline gateway, a restart of that aggregator or a failover in between, and a second start before the first connection if the log has grown by then.
+It misses the last 20 s, an offline gateway, and a restart of that aggregator or a failover in between.

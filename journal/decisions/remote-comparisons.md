@@ -11,5 +11,7 @@ A comparison tells whether a guess equals a total that includes withheld sales. 
 
 A release that a remote caller causes may start a mismatch, so that no day looks verified wrongly. It ends one only on the days that it has counted.
 
-What remains: 6 guesses a day for each date, and one at each hourly release. Each counted close runs a release, and a caller can choose many dates, so it can still time a late sale by sending totals.
+A repeat with totals past the limit runs such a release too. At first it ran none, and [denied a new mismatch](../bugs/repeated-close-denied-a-mismatch.md). It gives no further guess, since a mismatch that it starts lasts until the hourly release.
+
+What remains: 6 guesses a day for each date, and one at each hourly release. Each close with totals runs a release, so a caller can still time a late sale by sending totals.
 The cost: after the limit, or a remote settle, a resolved mismatch stays a gap until the next hourly release.

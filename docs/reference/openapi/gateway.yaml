@@ -350,6 +350,10 @@ paths:
                         original_day: {type: string, format: date, description: "That day, also a gap, once a release has found it."}
                         receipt_id: {type: string, description: "The original_id of a void."}
                         revised_days: {type: array, items: {type: string, format: date}, description: "Other days that the entry would change, also gaps."}
+                        cleared_refund_days:
+                          type: array
+                          description: Days that an entry with a cleared day would change. They are gaps until it is saved.
+                          items: {type: object, properties: {from: {type: string, format: date}, to: {type: string, format: date}}}
                         rejected_at: {type: string, format: date-time}
                         transaction:
                           type: object

@@ -130,11 +130,20 @@ func NewBuffer(catalog *chain.Catalog, store chain.StoreCode) *Buffer {
 
 // SetCatalog installs a later revision of the catalog. It applies to pending lines too.
 func (b *Buffer) SetCatalog(catalog *chain.Catalog, store chain.StoreCode) {
-	if b.catalog != nil && (catalog.Privacy.MinShoppers > b.catalog.Privacy.MinShoppers ||
-		b.catalog.Privacy.DistinctAnonymous && !catalog.Privacy.DistinctAnonymous) {
-		b.weeklyRows = nil // Their core rows are certified only for the earlier settings.
-	}
+	earlier := b.catalog
 	b.catalog, b.store, b.calendar = catalog, catalog.GetStore(store), catalog.GetStore(store).Calendar
+	if earlier != nil {
+		b.DiscardLaxerWeeklyRows(earlier.Privacy)
+	}
+}
+
+// DiscardLaxerWeeklyRows discards the weekly rows if the current settings are stricter than earlier, for which their
+// core rows are certified.
+func (b *Buffer) DiscardLaxerWeeklyRows(earlier chain.Privacy) {
+	current := b.catalog.Privacy
+	if current.MinShoppers > earlier.MinShoppers || earlier.DistinctAnonymous && !current.DistinctAnonymous {
+		b.weeklyRows = nil
+	}
 }
 
 // AddSale records a sale. It panics unless sale.Sequence exceeds that of every earlier sale.

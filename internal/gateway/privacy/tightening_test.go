@@ -61,3 +61,18 @@ func TestReducedSumsCountAnonymousBasketsByTheCurrentSetting(t *testing.T) {
 	s.settleStore()
 	s.expectCells(cell.ViewPartition)
 }
+
+func TestStartUnderStricterSettingsEndsTheSavedWeeklyRows(t *testing.T) {
+	s := newTestStore(t)
+	s.setPrivacy(10, true)
+	s.isAnonymous = true
+	s.tradeSlowDays([]int{3, 2, 1}, []int{3, 2, 1})
+	s.advanceClock("10 00:00")
+	saved := s.catalog.Privacy
+	s.catalog = s.catalog.Clone()
+	s.catalog.Privacy.DistinctAnonymous = false
+	s.buffer = restartBuffer(t, s.buffer, s.catalog)
+	s.buffer.DiscardLaxerWeeklyRows(saved)
+	s.advanceClock("11 07:00")
+	s.expectCells(cell.ViewWeeklyIn)
+}

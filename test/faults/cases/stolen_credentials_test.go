@@ -2,11 +2,14 @@ package cases
 
 import (
 	"net/http"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
 func TestReplacementGatewayRefusesTheLostAdminToken(t *testing.T) {
@@ -36,8 +39,17 @@ func TestSecondOutputDirectoryLearnsOfARevocation(t *testing.T) {
 	f.runClusterCommand("revoke", "--aggregator", revoked.ID)
 	revoked.Kill()
 	f.requireCommandFailure("unhealthy", "status", "--chain-dir", directories["status"])
-	f.requireCommandFailure("verification failed", "verify", "--wait", "0", "--chain-dir", directories["verify"])
-	f.runCommand("query", "--range", "today", "--chain-dir", directories["query"])
+	// An update needs the operator token, which these two commands must not send to the revoked node.
+	const warning = "run storesum status there"
+	f.requireCommandFailure(warning, "verify", "--wait", "0", "--chain-dir", directories["verify"])
+	query := exec.CommandContext(f.ctx, clustertest.GetBinary(t), "query", "--range", "today", "--chain-dir",
+		directories["query"])
+	if output, err := query.CombinedOutput(); err != nil || !strings.Contains(string(output), warning) {
+		t.Errorf("query: error %v, expected the warning %q\n%s", err, warning, output)
+	}
+	for _, command := range []string{"verify", "query"} {
+		f.requireCommandFailure("unhealthy", "status", "--chain-dir", directories[command])
+	}
 	for _, directory := range directories {
 		f.requireCommandFailure("is revoked", "status", "--chain-dir", directory, "--aggregator", url)
 	}

@@ -1,0 +1,9 @@
+# The mismatch of a trusted import had wrong figures
+
+- **Found by** an independent tester (a model).
+- **Symptom.** After an upgrade, a fuller file under `--trust-files` gave "footfall is 60, expected 40", where the gateway had 40 and its totals said 20.
+- **Cause.** The importer applied the difference to its own sums, but the gateway had compared the stated totals. The sums that 0.5.0 asserted count as stated.
+- **Fix.** The message gives only the difference, and says that `--totals` replaces the totals. The changelog has that as an upgrade step.
+- **Rejected or failed.** Treating all totals of 0.5.0 as asserted: its state does not tell the two apart, so an incomplete file could replace the tills' totals and make its day exact.
+- **Test.** `importer.TestMismatchOfAssertedSumsQuotesOnlyTheDifference`
+- **Open.** Such a day needs `--totals`: `gateway.TestTrustedImportReplacesTheSumsThatAnEarlierReleaseAsserted`.
