@@ -142,6 +142,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Log mark](decisions/log-mark.md)
 - [A recovery keeps the booking of prompt voids](decisions/prompt-voids-keep-their-booking.md)
 - [A lane's line is judged at its confirmation](decisions/verdict-at-confirmation.md)
+- [A node that stops cleanly recovers from the witnesses of its stop](decisions/witnessed-stop.md)
 
 ### Coverage
 
@@ -249,3 +250,4 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Simulating the protocol, and what it found](decisions/protocol-simulation.md)
 - [Synthetic baskets and the oracle](decisions/simulation.md)
 - [A test suite that passes on any machine and at any hour](decisions/test-suite.md)
+- [Second reading of the tests that changed for 0.6.0](decisions/second-reading-of-tests-for-0.6.0.md)
