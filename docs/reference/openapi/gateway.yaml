@@ -150,7 +150,7 @@ paths:
     post:
       summary: Release everything recorded so far
       description: >-
-        From another machine, it only closes the ended days, unless the store is past its closed date or has had no
+        From another machine, it only closes the ended days, unless the gateway has run without a
         transaction for 24 hours. From the store's machine without the local admin.token, it gets 403.
       responses:
         "200": {$ref: "#/components/responses/Version"}
