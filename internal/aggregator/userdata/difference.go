@@ -102,7 +102,7 @@ func (t *Table) fetchDifference(peerID string) (hasCaughtUp bool, err error) {
 		maps.Copy(fetched, page.GetEntries())
 		hasCaughtUp = hasCaughtUp && page.GetHasCaughtUp() // The peer can restart between two pages.
 		if page.GetAfterKey() <= afterKey {
-			_ = t.mergeEntries(fetched, false) // A read needs them only in memory.
+			t.mergeEntries(fetched, false)
 			return hasCaughtUp, err
 		}
 		afterKey = page.AfterKey
@@ -118,7 +118,7 @@ func (t *Table) readFromPeer(peerID string, request *wire.UserData) (hasCaughtUp
 		return false, err
 	}
 	if !reply.IsProbe || reply.Digest == request.Digest || reply.Digest == t.state.Load().Digest {
-		_ = t.mergeEntries(reply.Entries, false) // As in fetchDifference.
+		t.mergeEntries(reply.Entries, false)
 		return reply.HasCaughtUp, nil
 	}
 	f := t.joinFetch(peerID)

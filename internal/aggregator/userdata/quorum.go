@@ -25,7 +25,7 @@ const (
 // Put returns nil once a majority has saved entry, or one that replaces it. After an error it may still take effect.
 func (t *Table) Put(key string, entry *wire.UserEntry) error {
 	entries := Entries{key: entry}
-	saveErr := t.mergeEntries(entries, false)
+	saveErr := t.saveEntries(entries)
 	if err := t.exchangeEntries(entries, saveErr == nil); err != nil {
 		return cmp.Or(saveErr, err)
 	}
@@ -55,6 +55,7 @@ func (t *Table) startRefresh() <-chan singleflight.Result {
 // Run repairs this replica until ctx ends.
 func (t *Table) Run(ctx context.Context) {
 	for {
+		t.retrySave()
 		t.startRefresh() // The next round retries after a failure.
 		interval := idleInterval
 		if !t.state.Load().HasCaughtUp {
@@ -113,5 +114,6 @@ func (t *Table) exchangeEntries(entries Entries, isSaved bool) error {
 			"aggregator %s reaches no majority for sign-outs and store lists; ask another one", ownID)
 	}
 	t.confirmTime.Store(&start)
-	return t.mergeEntries(nil, true)
+	t.mergeEntries(nil, true)
+	return nil
 }

@@ -155,6 +155,39 @@ func TestFullDiskKeepsReadsAndCountsAsNoCopy(t *testing.T) {
 	})
 }
 
+// A caller that finds its entry does not write it again, so a write that no disk has must not be readable.
+func TestEntriesOfAFullDiskAreSavedLaterOrNotReadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tables, paths := &sync.Map{}, []string{t.TempDir(), t.TempDir(), t.TempDir()}
+		a, b, c := openTable(t, tables, "a", paths[0]), openTable(t, tables, "b", paths[1]),
+			openTable(t, tables, "c", paths[2])
+		for _, table := range []*Table{a, b, c} {
+			requireOutcome(t, table.ConfirmCurrent(), true)
+		}
+		setFull := func(isFull bool, tables ...*Table) {
+			for _, table := range tables {
+				table.mutex.Lock()
+				table.isClosed = isFull // It fails each save.
+				table.mutex.Unlock()
+			}
+		}
+		setFull(true, a)
+		requireOutcome(t, a.Put("confirmed", &wire.UserEntry{}), true)
+		setFull(true, b, c)
+		requireOutcome(t, a.Put("refused", &wire.UserEntry{}), false)
+		setFull(false, a, b, c)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		a.Run(ctx)
+		requireOutcome(t, a.Close(), true)
+		for _, table := range []*Table{a, b, c, openTable(t, tables, "a", paths[0])} {
+			if entries := table.GetEntries(); len(entries) != 1 || entries["confirmed"] == nil {
+				t.Errorf("replica %s has %v, expected only the confirmed entry", table.node.GetID(), entries)
+			}
+		}
+	})
+}
+
 // fiveNode is one of five aggregators that all hold the shard.
 type fiveNode struct{ testNode }
 

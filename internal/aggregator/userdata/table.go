@@ -122,7 +122,7 @@ func (t *Table) GetEntries() Entries { return t.state.Load().Entries }
 
 // HandleExchange saves the entries of a peer's request.
 func (t *Table) HandleExchange(request *wire.UserData) (*wire.UserData, error) {
-	if err := t.mergeEntries(request.Entries, false); err != nil { // The reply would count as a saved copy.
+	if err := t.saveEntries(request.Entries); err != nil {
 		return nil, err
 	}
 	state := t.state.Load()
@@ -172,30 +172,58 @@ func hashEntry(key string, entry *wire.UserEntry) uint64 {
 	return hasher.Sum64()
 }
 
-// mergeEntries makes offered readable. It fails if there are entries and it cannot save them.
-func (t *Table) mergeEntries(offered Entries, hasCaughtUp bool) error {
-	if len(offered) == 0 && (!hasCaughtUp || t.state.Load().HasCaughtUp) { // Expired entries wait for the next write.
+// saveEntries applies a write, if it can save it. So each entry that any replica has is on some disk.
+func (t *Table) saveEntries(written Entries) error {
+	if len(written) == 0 {
 		return nil
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous := t.state.Load()
-	next := Merge(previous.Entries, offered)
-	next.HasCaughtUp = hasCaughtUp || previous.HasCaughtUp
-	var err error
-	if next.Digest != t.savedDigest {
-		err = t.saveState(next)
-	}
-	if err == nil {
-		t.savedDigest = next.Digest
-	}
-	if next.Digest != previous.Digest || next.HasCaughtUp != previous.HasCaughtUp {
-		t.setState(next)
-	}
-	if err != nil && len(offered) > 0 {
+	next := t.buildNextState(written)
+	if err := t.saveIfChanged(next); err != nil {
 		return refusal.New(refusal.Unavailable, "aggregator %s cannot save its user data: %v", t.node.GetID(), err)
 	}
+	t.setState(next)
 	return nil
+}
+
+// mergeEntries makes the entries of a peer readable, also if the disk is full.
+func (t *Table) mergeEntries(offered Entries, hasCaughtUp bool) {
+	if len(offered) == 0 && (!hasCaughtUp || t.state.Load().HasCaughtUp) { // Expired entries wait for the next write.
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	next := t.buildNextState(offered)
+	next.HasCaughtUp = next.HasCaughtUp || hasCaughtUp
+	_ = t.saveIfChanged(next) // Run tries again.
+	t.setState(next)
+}
+
+// buildNextState needs t.mutex.
+func (t *Table) buildNextState(offered Entries) *wire.UserData {
+	previous := t.state.Load()
+	next := Merge(previous.Entries, offered)
+	next.HasCaughtUp = previous.HasCaughtUp
+	return next
+}
+
+func (t *Table) retrySave() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_ = t.saveIfChanged(t.state.Load().UserData) // The next call tries again.
+}
+
+// saveIfChanged needs t.mutex.
+func (t *Table) saveIfChanged(state *wire.UserData) error {
+	if state.Digest == t.savedDigest {
+		return nil
+	}
+	err := t.saveState(state)
+	if err == nil {
+		t.savedDigest = state.Digest
+	}
+	return err
 }
 
 func (t *Table) saveState(state *wire.UserData) error {
