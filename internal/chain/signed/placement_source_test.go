@@ -34,3 +34,18 @@ func TestOnlyALaterPlacementOfItsSourceSupersedesACopy(t *testing.T) {
 			requireValue(MergeSnapshots(c.next)).HasSupersededPlacement(c.held, c.running), c.isExpected)
 	}
 }
+
+func TestRecoverMergesNoCopyWithItsSignedSuccessor(t *testing.T) {
+	first := signFile(nil, exampleFile)
+	signCopy := func(source *Snapshot) *Snapshot {
+		merge := requireValue(MergeSnapshots(source))
+		moveShardTo("x")(merge.Catalog)
+		merge.PlacementSource = source.HeadHash()
+		return requireValue(merge.Recover(rootKey))
+	}
+	copied, later := signCopy(first), signFile(first, exampleFile, moveShardTo("x"), moveShardTo("y"))
+	expectEqual(t, "the shard of a later fork", formatMergedShard(copied, later), "{[y] [] false}")
+	expectEqual(t, "the shard of a later base", formatMergedShard(later, copied), "{[y] [] false}")
+	unrelated := signCopy(signFile(first, exampleFile, revokeSerial("a1")))
+	expectEqual(t, "the shard of a copy from another head", formatMergedShard(unrelated, later), "{[x] [y] true}")
+}

@@ -13,6 +13,13 @@ func (s *Snapshot) hasChangedSince(other *Snapshot, getHash func(*Header) Hash) 
 
 func getPlacementHash(header *Header) Hash { return header.Placement }
 
+// hasMovedSince reports whether s has changed the placement since it forked from other, except by copying a predecessor
+// of the placement of other.
+func (s *Snapshot) hasMovedSince(other *Snapshot) bool {
+	return s.hasChangedSince(other, getPlacementHash) &&
+		!s.history.isSupersededCopy(s.GetPlacement(), other.GetPlacement(), other.Contains)
+}
+
 // mergeAggregators lists the aggregators of all branches, base first. It omits one that a branch has removed, which has
 // revoked its certificates.
 func (m *Merge) mergeAggregators(base *Snapshot) {
@@ -50,10 +57,10 @@ func (m *Merge) mergePlacement(base *Snapshot) {
 	catalog, placement := m.Catalog, base.GetPlacement().Clone()
 	isChanged := false
 	for _, fork := range m.branches {
-		if fork == base || !fork.hasChangedSince(base, getPlacementHash) {
+		if fork == base || !fork.hasMovedSince(base) {
 			continue
 		}
-		isChanged = isChanged || base.hasChangedSince(fork, getPlacementHash)
+		isChanged = isChanged || base.hasMovedSince(fork)
 		other := fork.GetPlacement()
 		for code, shard := range other.Shards {
 			switch {
