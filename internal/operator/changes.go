@@ -17,8 +17,8 @@ import (
 const (
 	storeAdded            = "New stores. Each gets a bundle, and is behind from its opened date until its gateway connects"
 	storeAddedWithoutDate = "New stores without an opened date. EVERY PAST TOTAL BECOMES PARTIAL until you set one"
-	storeRemoved          = "Removed stores. They close today, and answers still expect their earlier days. For a " +
-		"mistyped id, also run storesum cluster purge-store"
+	storeRemoved          = "Removed stores. They close by today, and answers still expect their earlier days. For " +
+		"a mistyped id, also run storesum cluster purge-store"
 	storeRestored      = "Stores that are listed again. They continue their history"
 	storeRegrouped     = "Regrouped stores. Their whole history is reported under the new values"
 	tradingDaysChanged = "Trading days. No amount changes, but past days can become partial or complete, and " +
