@@ -59,6 +59,8 @@ type trustedClock struct {
 	elapsed, startElapsed time.Duration
 	manualStart           time.Time
 	isStarted             bool
+	// startLead is how far the wall clock was ahead of now at the start: a long downtime, or an error.
+	startLead time.Duration
 	// earlyDays are the wrong_clock gaps that this process has listed since now last stepped back.
 	earlyDays daySet
 }
@@ -99,6 +101,7 @@ func (c *trustedClock) startFromSaved(saved time.Time, downtimes []privacy.Downt
 	if downtime := wall.Sub(saved); saved.IsZero() || downtime >= 0 && downtime <= time.Hour+clockTolerance {
 		c.stepTo(wall)
 	}
+	c.startLead = max(wall.Sub(c.now), 0)
 	c.beginRestart(saved)
 }
 

@@ -24,6 +24,8 @@ type arrival struct {
 	isHistory, isFromLane bool
 	// isClockUnchecked is set while no aggregator or operator has given this process a time.
 	isClockUnchecked bool
+	// confirmationLimit has, for each clock, the latest time at which a line can have been confirmed.
+	confirmationLimit clockReading
 	// windowEnd ends the correction window of a line without a confirmation. While clocks disagree, it is the earliest.
 	windowEnd  time.Time
 	windowDays int
@@ -49,12 +51,22 @@ func (e *engine) newArrival(member *batch, reading clockReading) *arrival {
 	arrived := &arrival{
 		clockReading: reading, isHistory: member.isHistory || member.isReplay, isFromLane: member.lane != nil,
 		windowEnd: reading.getEarliest(), windowDays: e.catalog.CorrectionWindowDays,
-		isClockUnchecked: e.clock.reader != nil && !e.clock.isRestartMeasured && e.clock.central.IsZero(),
+		confirmationLimit: e.clock.getConfirmationLimit(reading),
+		isClockUnchecked:  e.clock.reader != nil && !e.clock.isRestartMeasured && e.clock.central.IsZero(),
 	}
 	if member.lane != nil {
 		arrived.windowEnd = minTime(arrived.windowEnd, member.lane.claimTime)
 	}
 	return arrived
+}
+
+// getConfirmationLimit raises the clocks of reading that can lag by a downtime of unknown length. As they are, they
+// would end the correction window of each replayed line when this disk was last active.
+func (c *trustedClock) getConfirmationLimit(reading clockReading) clockReading {
+	if c.reader != nil && !c.isRestartMeasured {
+		reading.now, reading.wall = maxTime(reading.now.Add(c.startLead), c.central), maxTime(reading.wall, c.central)
+	}
+	return reading
 }
 
 // applyConfirmation makes arrived describe line, of the lane's batch member.
@@ -83,8 +95,10 @@ func (a *arrival) getVerdictClock() clockReading {
 	if !a.hasConfirmation() {
 		return a.clockReading
 	}
-	confirmedAt := time.Unix(a.confirmation.Time, 0)
-	clock := clockReading{minTime(confirmedAt, a.now), minTime(confirmedAt, a.wall), minTime(confirmedAt, a.central)}
+	confirmedAt, limit := time.Unix(a.confirmation.Time, 0), a.confirmationLimit
+	clock := clockReading{
+		minTime(confirmedAt, limit.now), minTime(confirmedAt, limit.wall), minTime(confirmedAt, limit.central),
+	}
 	if a.isClockUnchecked { // It may be slow, and the confirmation is by the clock of another gateway.
 		clock.central = confirmedAt
 	}
