@@ -148,8 +148,13 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 		return nil, nil
 	}
 	copies, err := e.listDerivedCopies(getAmountsKey(added))
-	if transaction.HasDerivedID { // Among derived ids, another lane, date or number proves another receipt.
-		copies = slices.DeleteFunc(copies, func(other *link.Record) bool { return !receipt.CanBeSameID(other.ID, added.ID) })
+	hasSameShopperAndLines := func(other *link.Record) bool {
+		return other.Shopper != basket.Anonymous && e.shoppers.hasSameContent(other, *transaction)
+	}
+	if transaction.HasDerivedID { // Two mappings can derive different ids, so the content outweighs them.
+		copies = slices.DeleteFunc(copies, func(other *link.Record) bool {
+			return !receipt.CanBeRespelledID(other.ID, added.ID) && !hasSameShopperAndLines(other)
+		})
 	}
 	hasOtherShopper := func(other *link.Record) bool {
 		return e.shoppers.isCurrent(other.Shopper) && e.shoppers.isCurrent(transaction.Shopper) &&
@@ -162,7 +167,8 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 		return nil, err
 	}
 	for _, other := range copies {
-		if other.Shopper != basket.Anonymous && e.shoppers.hasSameContent(other, *transaction) {
+		hasOtherNumber := transaction.HasDerivedID && receipt.ParseID(other.ID).Number != receipt.ParseID(added.ID).Number
+		if hasSameShopperAndLines(other) && !hasOtherNumber {
 			return other, nil
 		}
 	}

@@ -23,4 +23,5 @@ Otherwise the gateway rejects the till's line, and the importer leaves the day u
 - In a store that has both imports and live tills, each void of an unknown id flags the imported days of a correction window.
 - Imports from before this rule have no mark, so a till's copies of them still count twice until totals show it.
 - A till's return of an imported sale, or its void with lines, has an unknown original, and is booked on its own day. So is an imported return of a till's sale.
+- An anonymous watched receipt counts beside its imported copy if the two mappings give it unrelated lane names or numbers, until totals show it.
 - An imported void of an unknown id flags the days with a till's ids on which its original can be.

@@ -551,7 +551,7 @@ components:
         original_id: {type: string, description: "The sale of a return, or the sale or return of a void. A void needs it."}
         time: {type: string, format: date-time}
         currency: {type: string, description: "ISO 4217, in any letter case. One that differs from the chain file's is invalid."}
-        derived_id: {type: boolean, description: "Set by a relay whose mapping has derived the id. An imported receipt with another lane, date or number is then no copy of it."}
+        derived_id: {type: boolean, description: "Set by a relay whose mapping has derived the id. An imported receipt with another lane or number is then no copy of it, unless the shopper and lines are equal."}
         shopper:
           type: string
           description: A loyalty id or a payment token of at most 1,024 bytes, in any letter case. Only its keyed hash is stored.

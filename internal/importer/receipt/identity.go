@@ -111,6 +111,19 @@ func CanBeSameID(a, b string) bool {
 	return x.Number == y.Number && CanBeSameLane(x.Lane, y.Lane) && (x.Date == y.Date || x.Date == "" || y.Date == "")
 }
 
+// CanBeRespelledID reports whether two mappings can have derived a and b from one receipt, given that the times are
+// equal. One may have a business date and the other a calendar date, and one may write the lane 1 as POS01.
+func CanBeRespelledID(a, b string) bool {
+	x, y := ParseID(a), ParseID(b)
+	laneNumber := getLaneNumber(x.Lane)
+	return x.Number == y.Number && (CanBeSameLane(x.Lane, y.Lane) || laneNumber != "" && laneNumber == getLaneNumber(y.Lane))
+}
+
+// getLaneNumber returns the digits that end lane, normalized.
+func getLaneNumber(lane string) string {
+	return mapping.NormalizeNumber(lane[len(strings.TrimRight(lane, "0123456789")):])
+}
+
 // IsRoundingOf reports whether a spreadsheet may have turned exact into rounded.
 func IsRoundingOf(rounded, exact string) bool {
 	const prefixLength = spreadsheetDigitCount - 1

@@ -1,0 +1,49 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+func TestWatchedCopyWithARespelledIDCountsOnce(t *testing.T) {
+	for _, test := range []struct {
+		id, shopper                   string
+		acceptedCount, duplicateCount int
+	}{
+		{"POS3-20270104-10", "L7", 0, 1},
+		{"Front-20270104-10", "L7", 0, 1},
+		{"3-20270103-10", "L7", 0, 1},
+		{"3-20270104-5010", "L7", 0, 0}, // The shopper can have bought the same twice.
+		{"POS03-20270104-10", "", 0, 0},
+		{"3-20270103-10", "", 0, 0},
+		{"POS4-20270104-10", "", 1, 0},
+		{"POS3-20270104-11", "", 1, 0},
+	} {
+		s := newTestStore(t, testCatalog)
+		row := strings.Replace(repeatRow(journalRow+",", 10, 1), ",,milk", ","+test.shopper+",milk", 1)
+		s.checkImport("1000", "", datedMapping, strings.Replace(journalHeader, "\n", ",OriginalDate\n", 1)+row)
+		line := strings.TrimSpace(strings.Replace(repeatRow(liveSale, 10, 1), "T0010", test.id, 1))
+		if test.shopper != "" {
+			line = strings.Replace(line, `"lines"`, `"shopper":"`+test.shopper+`","lines"`, 1)
+		}
+		report := s.postLines(string(MarkDerivedID([]byte(line))))
+		if report.Accepted != test.acceptedCount || report.Duplicates != test.duplicateCount {
+			t.Errorf("the report is %+v, expected the counts of %+v", report, test)
+		}
+	}
+}
+
+func TestAnonymousWatchedCopyWithAnUnrelatedLaneNameCountsOnce(t *testing.T) {
+	if knownbug.ExpectFailure(t, `Accepted:1 .* expected none accepted`) {
+		return
+	}
+	s := newTestStore(t, testCatalog)
+	s.checkImport("1000", "", datedMapping,
+		strings.Replace(journalHeader, "\n", ",OriginalDate\n", 1)+repeatRow(journalRow+",", 10, 1))
+	line := strings.TrimSpace(strings.Replace(repeatRow(liveSale, 10, 1), "T0010", "Front-20270104-10", 1))
+	if report := s.postLines(string(MarkDerivedID([]byte(line)))); report.Accepted != 0 {
+		t.Errorf("the report is %+v, expected none accepted", report)
+	}
+}
