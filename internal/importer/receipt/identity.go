@@ -116,7 +116,8 @@ func CanBeSameID(a, b string) bool {
 func CanBeRespelledID(a, b string) bool {
 	x, y := ParseID(a), ParseID(b)
 	laneNumber := getLaneNumber(x.Lane)
-	return x.Number == y.Number && (CanBeSameLane(x.Lane, y.Lane) || laneNumber != "" && laneNumber == getLaneNumber(y.Lane))
+	return x.Number == y.Number &&
+		(CanBeSameLane(x.Lane, y.Lane) || laneNumber != "" && laneNumber == getLaneNumber(y.Lane))
 }
 
 // getLaneNumber returns the digits that end lane, normalized.
