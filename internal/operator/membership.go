@@ -79,12 +79,7 @@ func (o *Operator) changeMembership(
 		if err := cmp.Or(err, markLost(next, change, responsiveIDs), checkAddresses(next)); err != nil {
 			return err
 		}
-		// A responsive node that has kept some of its shards needs no confirmation.
-		replacedIDs := next.ListReplaced()
-		next.Placement.Replaced = slices.DeleteFunc(next.Placement.Replaced, func(id string) bool {
-			return slices.Contains(change.AddedIDs, id) || next.GetAggregator(id) == nil ||
-				slices.Contains(responsiveIDs, id) && !slices.Contains(replacedIDs, id)
-		})
+		confirmReplacedAggregators(next, change, responsiveIDs)
 		targets, err = planTargets(next)
 		return err
 	})
@@ -107,6 +102,17 @@ func (o *Operator) changeMembership(
 		return fmt.Errorf("%w; the cluster keeps serving, and rerunning the command resumes the move", err)
 	}
 	return o.dropDrainedAggregators(ctx)
+}
+
+// confirmReplacedAggregators deletes from Placement.Replaced the aggregators that may hold shards again: the added
+// ones, and the responsive ones that have kept some shards. A dropped aggregator stays until the change ends, because
+// planReplacement needs its entry on a rerun.
+func confirmReplacedAggregators(next *chain.Catalog, change MembershipChange, responsiveIDs []string) {
+	replacedIDs := next.ListReplaced()
+	next.Placement.Replaced = slices.DeleteFunc(next.Placement.Replaced, func(id string) bool {
+		return slices.Contains(change.AddedIDs, id) ||
+			slices.Contains(responsiveIDs, id) && !slices.Contains(replacedIDs, id)
+	})
 }
 
 func (o *Operator) checkMembershipChange(file *chainfile.File, next *chain.Catalog, change MembershipChange) error {
@@ -181,6 +187,9 @@ func (o *Operator) dropDrainedAggregators(ctx context.Context) error {
 	previous := o.directory.Catalog
 	err := o.commitEdit(ctx, func(_ *record, next *chain.Catalog) ([]pki.Node, error) {
 		next.DropDrainedAggregators()
+		next.Placement.Replaced = slices.DeleteFunc(next.Placement.Replaced, func(id string) bool {
+			return next.GetAggregator(id) == nil
+		})
 		return bundle.ListNodes(next), nil
 	})
 	if err != nil {

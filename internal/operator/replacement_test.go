@@ -71,3 +71,20 @@ func TestReplacementTakesOverFromAnAutomaticRepair(t *testing.T) {
 		t.Errorf("got the targets %v and error %v, expected b, c and new", targets, err)
 	}
 }
+
+// The rerun compiles a catalog without the dead aggregator, because the repair has drained it meanwhile.
+func TestReplacementResumesAfterTheRepairHasEnded(t *testing.T) {
+	catalog := &chain.Catalog{
+		ReplicationFactor: 3, Stores: []chain.Store{{}},
+		Aggregators: []chain.Aggregator{{ID: "b"}, {ID: "c"}, {ID: "spare", Spare: true}, {ID: "new"}},
+		Placement: chain.Placement{
+			Shards: []chain.Shard{{Replicas: []string{"b", "c", "spare"}}}, Replaced: []string{"dead"},
+		},
+	}
+	change := MembershipChange{AddedIDs: []string{"new"}, RemovedIDs: []string{"dead"}, IsLost: true}
+	confirmReplacedAggregators(catalog, change, []string{"b", "c", "spare", "new"})
+	targets, err := planReplacement(catalog, "dead", "new")
+	if err != nil || strings.Join(targets[0], " ") != "b c new" {
+		t.Errorf("got the targets %v and error %v, expected b, c and new", targets, err)
+	}
+}
