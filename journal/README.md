@@ -227,6 +227,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Fan-out or a copy of the whole chain](decisions/scale-out-designs.md)
 - [Scale-out on separate machines](decisions/scale-out.md)
 - [Figures of the second release](decisions/second-release-figures.md)
+- [What the fixes of 0.6.0 cost](decisions/cost-of-the-fixes-of-0.6.0.md)
 
 ### Source layout and packaging
 
