@@ -55,6 +55,7 @@ My first rule lacked condition 1. Of five members, one process then recovers fro
 
 ## Not covered
 
+- A [forced record](../bugs/forced-removal-bypasses-witnesses.md) refutes the argument, which holds only for records that a vote chose.
 - A crash or a power failure sends no final report, and a restart of all members leaves no witness.
 - Of six or more members, an even number gains nothing: condition 2 is then a ready half.
 - The report can be lost, and a stop within 1 s of the others' failure still names them. The node then waits as after a crash.

@@ -4,7 +4,8 @@ import "slices"
 
 // Invariant K7: a node recovers from the witnesses of a stop only if no process of it has voted since that stop. Such a
 // process had to become ready first, and each way to do so shows it to one of these witnesses, which then attests
-// nothing. See journal/decisions/witnessed-stop.md.
+// nothing. This assumes that a vote chose each later record, which a forced one violates. See
+// journal/decisions/witnessed-stop.md.
 
 // Stop identifies the final report of a process.
 type Stop struct {

@@ -1,6 +1,15 @@
 package cases
 
-import "testing"
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/localcluster"
+)
 
 // The restore signs the backup's placement, and only the installed bundles have its successor.
 func TestRestoreOfBackupFromBetweenTwoRepairs(t *testing.T) {
@@ -16,4 +25,41 @@ func TestRestoreOfBackupFromBetweenTwoRepairs(t *testing.T) {
 	backups.restoreAggregators(f.Aggregators[2:]...)
 	f.waitForReplicas(f.Aggregators[4], 2, 3, 4)
 	f.requireRetiredAndTradingStores()
+}
+
+// The restored cluster has acked states on the backup's replicas. One is down and one is empty, so no move can end.
+func TestLateBundleKeepsTheReplicasOfARestoredCluster(t *testing.T) {
+	if knownbug.ExpectFailure(t, "has dropped the replica") {
+		return
+	}
+	f := startWithRetiredStore(t, 2)
+	backups := newBackupDirectory(f)
+	f.runRepairs(1)
+	backups.createBackup()
+	down, empty, observer, late := f.Aggregators[1], f.Aggregators[2], f.Aggregators[3], f.Aggregators[4]
+	down.Kill()
+	f.waitForReplicas(late, 2, 3, 4)
+	f.stopAggregators()
+	f.runClusterCommand("recover", "--backup", backups.path)
+	lateBundle := late.BundleDirectory
+	f.copyAggregatorBundles()
+	late.BundleDirectory = lateBundle
+	f.requireNoError(f.Aggregators[0].Start())
+	backups.restoreAggregators(down, empty, observer)
+	f.requireRetiredAndTradingStores()
+
+	down.Kill()
+	for _, node := range []*localcluster.Aggregator{empty, late} {
+		f.requireNoError(node.Wipe())
+		f.requireNoError(node.Start())
+	}
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		var status aggregator.Status
+		f.requireNoError(f.callEndpoint(observer.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status))
+		for _, shard := range status.Shards {
+			if !slices.Contains(shard.Replicas, down.ID) && !slices.Contains(shard.Next, down.ID) {
+				t.Fatalf("%s has dropped the replica %s: %+v", observer.ID, down.ID, shard)
+			}
+		}
+	}
 }

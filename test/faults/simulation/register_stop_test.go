@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // stopProcess ends the process after its final report.
@@ -105,4 +107,45 @@ func TestNoProcessRecoversFromAStopThatAnEditHasFollowed(t *testing.T) {
 		}
 		return w.scheduler
 	}, "clean stop", "recovery")
+}
+
+// The holder of the root key removes the witnesses without a vote, so none of them sees the process in between.
+func TestNoProcessRecoversFromWitnessesThatAForcedEditHasRemoved(t *testing.T) {
+	if knownbug.ExpectFailure(t, "recovers under") {
+		return
+	}
+	w := newHealthyRegisterWorld(1, 5)
+	w.isHealed, w.isIntact = false, false // Links can be cut, and a record needs no vote.
+	n, remaining, witnesses := w.nodes[2], w.nodes[:3], w.nodes[3:5]
+	w.nodes[5].process = nil // The node that is no member would pass the forced catalog on.
+	w.isolateNodes(w.nodes[:2])
+	w.runUntil(w.now + 2*maxOutage)
+	n.stopProcess()
+	image := n.registerDisk
+	w.runUntil(w.now + time.Second)
+
+	w.isolateNodes(witnesses)
+	n.startProcess()
+	forced := w.buildSignedChild(n.catalog)
+	forced.memberIDs, forced.excludedIDs = []string{"a", "b", "c"}, nil
+	for _, node := range remaining {
+		node.runStep(func() {
+			if err := node.process.InstallValue(forced); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+	w.runUntil(w.now + 2*maxOutage)
+	expected := n.getRecord()
+
+	n.process = nil
+	w.isolateNodes(w.nodes[:2])
+	n.registerDisk = image
+	n.startProcess()
+	for next, deadline := w.now, w.now+2*maxOutage; next < deadline; next += time.Millisecond {
+		w.runUntil(next)
+		if n.process.GetStatus().IsRecovered && n.getRecord().Compare(expected) < 0 {
+			t.Fatalf("%s recovers under %v after %v", n.id, n.getRecord(), expected)
+		}
+	}
 }
