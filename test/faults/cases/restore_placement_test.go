@@ -29,6 +29,7 @@ func TestRestoreOfBackupFromBetweenTwoRepairs(t *testing.T) {
 
 // The restored cluster has acked states on the backup's replicas. One is down and one is empty, so no move can end.
 func TestLateBundleKeepsTheReplicasOfARestoredCluster(t *testing.T) {
+	skipIfShort(t)
 	if knownbug.ExpectFailure(t, "has dropped the replica") {
 		return
 	}
