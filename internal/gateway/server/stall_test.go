@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/httpapi/httpapitest"
 )
 
@@ -37,6 +39,47 @@ func TestStalledBodyIsCutOffAndBlocksNoListing(t *testing.T) {
 		synctest.Wait()
 		if status, _ := s.call("admin", "GET /v1/rejected", nil); status != http.StatusOK || time.Since(start) > 0 {
 			t.Errorf("a listing got status %d after %s", status, time.Since(start))
+		}
+		requests.Wait()
+	})
+}
+
+// stalledReader is a client that reads no reply. Its socket takes one more chunk at the first deadline.
+type stalledReader struct{ *httptest.ResponseRecorder }
+
+func (stalledReader) Write([]byte) (int, error) {
+	time.Sleep(2 * stallTimeout)
+	return 0, os.ErrDeadlineExceeded
+}
+
+func TestLargeBatchOutlastsStalledSendersAndReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := newAdmission()
+		var requests sync.WaitGroup
+		post := func(writer http.ResponseWriter, body io.Reader) error {
+			return limits.admitBatch(writer, httptest.NewRequest(http.MethodPost, "/", body),
+				func(writer http.ResponseWriter, _ []byte) error {
+					time.Sleep(time.Second) // The time to save a batch.
+					_, err := io.WriteString(writer, "{}")
+					return err
+				})
+		}
+		lines := strings.Repeat("{}\n", pos.MaxBatchLines)
+		for range 3 {
+			sender := httpapitest.NewStalledSender()
+			requests.Go(func() { _ = post(sender, io.MultiReader(strings.NewReader(lines), sender)) })
+		}
+		synctest.Wait()
+		for range 3 {
+			requests.Go(func() { _ = post(stalledReader{httptest.NewRecorder()}, strings.NewReader(lines)) })
+		}
+		synctest.Wait()
+		for index := range 8 {
+			requests.Go(func() {
+				if err := post(httptest.NewRecorder(), io.MultiReader(strings.NewReader(lines))); err != nil {
+					t.Errorf("batch %d was refused: %v", index, err)
+				}
+			})
 		}
 		requests.Wait()
 	})
