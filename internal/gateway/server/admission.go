@@ -33,7 +33,7 @@ const (
 	// maxListingCount bounds the requests in progress whose reply can be large.
 	maxListingCount = 2
 	// admissionTimeout bounds the wait for one reservation. Stalled senders hold theirs for stallTimeout, and stalled
-	// readers for twice that, since httpapi.Listen retries a write. A request outlasts both in turn, with as much to spare.
+	// readers for twice that, since httpapi.Listen retries a write. The timeout is twice the sum.
 	admissionTimeout = 2 * (stallTimeout + 2*stallTimeout)
 	// stallTimeout bounds one read of a body, and the write of replyChunkBytes of a large reply.
 	stallTimeout    = 10 * time.Second
