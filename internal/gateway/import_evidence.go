@@ -1,12 +1,13 @@
 package gateway
 
-// An import's refunds change earlier days, whose own totals do not count them.
+// A day's control totals show neither the refunds by which an import changes it from later days, nor its currency.
 
 import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -15,33 +16,70 @@ type importState struct {
 	DerivedDays map[cell.Day]derivedDay `json:"derived_days,omitempty"`
 	// RevisedDays has each imported day that is unverified or differs, with the other days that its refunds have changed.
 	RevisedDays map[cell.Day]daySet `json:"revised_days,omitempty"`
-	// ImportTime is the Unix time of the last import's mark. A refund that is dated later is a till's.
-	ImportTime int64 `json:"import_time,omitempty"`
+	// RefundTimes has, for those days, the ascending Unix times of the imports' returns and voids.
+	RefundTimes map[cell.Day][]int64 `json:"refund_times,omitempty"`
+	// CurrencyDays has the days imported in each currency while the chain file named none.
+	CurrencyDays map[string]daySet `json:"currency_days,omitempty"`
 	// AssertedTotals has the fields of each day's control totals that no till has stated.
 	AssertedTotals map[cell.Day]ControlTotals `json:"asserted_totals,omitempty"`
 }
 
-// watchRevisedDays makes noteRevisedDays follow the transactions of days that an import sends from unixTime on.
-func (s *importState) watchRevisedDays(days daySet, unixTime int64) {
-	s.ImportTime = unixTime
+func (s *importState) addCurrencyDays(currencies []string, days daySet) {
+	if s.CurrencyDays == nil {
+		s.CurrencyDays = map[string]daySet{}
+	}
+	for _, currency := range currencies {
+		joined := slices.Clone(days)
+		joined.addAll(s.CurrencyDays[currency])
+		s.CurrencyDays[currency] = joined
+	}
+}
+
+// listUnconfirmedCurrencyDays returns the imported days whose amounts may not be added to those of other stores.
+func (e *engine) listUnconfirmedCurrencyDays() (days daySet) {
+	for currency, imported := range e.state.CurrencyDays {
+		if e.catalog.Currency == "" || !mapping.CanBeSameCurrency(currency, e.catalog.Currency) {
+			days.addAll(imported)
+		}
+	}
+	return days
+}
+
+// watchRevisedDays makes noteRevisedDays follow the refunds that an import of days has at refundTimes.
+func (e *engine) watchRevisedDays(days daySet, refundTimes []int64) {
+	s := &e.state.importState
 	if s.RevisedDays == nil {
 		s.RevisedDays = map[cell.Day]daySet{}
 	}
-	for day := range days.iterateDays {
-		s.RevisedDays[day] = slices.Clip(s.RevisedDays[day])
+	if s.RefundTimes == nil {
+		s.RefundTimes = map[cell.Day][]int64{}
+	}
+	for _, unixTime := range refundTimes {
+		if day := e.getDay(unixTime); days.contains(day) {
+			s.RefundTimes[day] = append(s.RefundTimes[day], unixTime)
+		}
+	}
+	for day, times := range s.RefundTimes {
+		if days.contains(day) {
+			s.RefundTimes[day] = slices.Compact(slices.Sorted(slices.Values(times)))
+			s.RevisedDays[day] = slices.Clip(s.RevisedDays[day])
+		}
 	}
 }
 
 // noteRevisedDays is the part of applyRecord that keeps state.RevisedDays. A till's refund must not be noted, since the
-// mark would show its hour and its sale's day before the refund is released.
+// mark would show its hour and its sale's day before the refund is released. The records that link a refund later, or
+// give a void its effect, have its time.
 func (e *engine) noteRevisedDays(r *link.Record) {
-	if r.Kind == link.KindSale || len(e.state.RevisedDays) == 0 || !r.HasDerivedID && r.Time > e.state.ImportTime {
+	if r.Kind == link.KindSale || len(e.state.RefundTimes) == 0 {
 		return
 	}
 	ownDay := e.getDay(r.Time)
-	revised, isWatched := e.state.RevisedDays[ownDay]
+	if _, isImported := slices.BinarySearch(e.state.RefundTimes[ownDay], r.Time); !isImported {
+		return
+	}
 	for _, day := range [...]cell.Day{r.Day, r.SaleDay} {
-		if isWatched && day != 0 && day != ownDay {
+		if revised := e.state.RevisedDays[ownDay]; day != 0 && day != ownDay {
 			revised.add(day, day)
 			e.state.RevisedDays[ownDay] = revised
 		}
@@ -54,14 +92,17 @@ func (e *engine) listRevisedDays() (days daySet) {
 	for day, revised := range e.state.RevisedDays {
 		// A clearing discards the totals that differed, which proves nothing.
 		isCleared := e.builder.gaps[wire.Gap_CLEARED].contains(day) && !e.state.VerifiedDays.contains(day)
+		isExpired := day < e.getFirstRevisableDay(e.clock.now.Unix()) && e.state.Deleted[day].IDSum != 0
 		switch {
 		case isCleared, e.state.UnverifiedDays.contains(day), e.findControlDifferences(day, waitingVoidCounts[day]) != nil:
 			days.addAll(revised)
-		case len(revised) > 0: // A verified day without any may be about to get its import.
+			if isExpired && e.state.Deleted[day].IDSum == e.state.Received[day].IDSum {
+				delete(e.state.RefundTimes, day)
+			}
+		case len(revised) > 0 || isExpired: // A verified day without any may be about to get its import.
 			delete(e.state.RevisedDays, day)
+			delete(e.state.RefundTimes, day)
 			e.needsCheckpoint = true
-		case day < e.getDay(e.clock.now.Unix())-cell.Day(e.catalog.CorrectionWindowDays) && e.state.Deleted[day].IDSum != 0:
-			delete(e.state.RevisedDays, day)
 		}
 	}
 	return days

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/knownbug"
@@ -10,7 +11,8 @@ import (
 func TestRebuildKeepsTheStateOfImports(t *testing.T) {
 	s, day := newTestStore(t), getTestDay(1)
 	s.tradeDays(0, 1)
-	_, err := s.MarkUnverified([]cell.Day{day})
+	refundTime := testStart.Add(oneDay + 12*time.Hour).Unix()
+	_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{day}, RefundTimes: []int64{refundTime}})
 	s.requireNoError(err)
 	_, err = s.CloseDay(day, ControlTotals{Footfall: new(int64(20))},
 		CloseOptions{IsCallerLocal: true, AssertedDays: []cell.Day{day}})
@@ -43,4 +45,25 @@ func TestTrustedImportReplacesTheSumsThatAnEarlierReleaseAsserted(t *testing.T) 
 		t.Fatal("stated totals do not end the mismatch")
 	}
 	t.Error("the asserted sums still differ")
+}
+
+func TestImportedCurrencyIsVerifiedOnlyUnderTheSameChainCurrency(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeDays(0, 2)
+	for index, currency := range []string{"$", "JPY"} {
+		_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{getTestDay(index + 1)}, Currencies: []string{currency}})
+		s.requireNoError(err)
+	}
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	for _, chainCurrency := range []string{"", "USD"} {
+		next := s.catalog.Clone()
+		next.Revision, next.Currency = next.Revision+1, chainCurrency
+		s.requireNoError(s.SetCatalog(next))
+		s.closeWithCount(1, 20)
+		s.closeWithCount(2, 20)
+		if s.isFlagged(1) != (chainCurrency == "") || !s.isFlagged(2) {
+			t.Errorf("under the chain's currency %q, isFlagged is %t for $ and %t for JPY",
+				chainCurrency, s.isFlagged(1), s.isFlagged(2))
+		}
+	}
 }

@@ -82,7 +82,7 @@ func TestImportOfTheLanesOwnJournalLeavesTakeoversExact(t *testing.T) {
 
 func TestLanesDoNotVerifyAnImport(t *testing.T) {
 	s, imported := newSyncedLaneStore(t), newSales("handheld", 12, 15*time.Hour)
-	_, err := s.MarkUnverified([]cell.Day{getTestDay(0)})
+	_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{getTestDay(0)}})
 	s.requireNoError(err)
 	s.syncAsNewProcess()
 	s.sendForCodes(true, imported...)

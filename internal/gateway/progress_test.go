@@ -57,7 +57,7 @@ func TestRebuildKeepsTheUnsentMarkOfAnImport(t *testing.T) {
 			s.sendForCodes(true, newSales("first", 20, -60*oneDay)...)
 			s.tradeDays(0, 0)
 			s.syncCentral()
-			_, err := s.MarkUnverified([]cell.Day{getTestDay(-50)})
+			_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{getTestDay(-50)}})
 			s.requireNoError(err)
 			s.sendForCodes(true, newSales("imported", 20, -50*oneDay+time.Hour)...)
 			s.advanceTo(oneDay + 10*time.Hour)
@@ -73,7 +73,7 @@ func TestRebuildKeepsTheUnsentMarkOfAnImport(t *testing.T) {
 
 func TestLossOfBothCheckpointsKeepsTheMarkOfASourceOutsideTheLanes(t *testing.T) {
 	s := newSyncedLaneStore(t)
-	_, err := s.MarkUnverified([]cell.Day{getTestDay(0)})
+	_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{getTestDay(0)}})
 	s.requireNoError(err)
 	s.loseBothCheckpoints()
 	if !s.engine.hasOutsideSource(getTestDay(0)) {

@@ -27,8 +27,10 @@ type Status struct {
 	HasPendingReturns bool            `json:"pending_returns"`
 	Gaps              []Gap           `json:"gaps"`
 	// Unverified holds the days that are not exact for lack of control totals.
-	Unverified    []cell.DayRange `json:"unverified"`
-	RejectedCount int             `json:"rejected_count"`
+	Unverified []cell.DayRange `json:"unverified"`
+	// Unverifiable holds those of them that no control totals make exact.
+	Unverifiable  []Gap `json:"unverifiable,omitempty"`
+	RejectedCount int   `json:"rejected_count"`
 	// QuarantinedCount counts the transactions since the last restore that the adopted cells may hold.
 	QuarantinedCount int64    `json:"quarantined_count"`
 	Warnings         []string `json:"warnings"`
@@ -92,6 +94,9 @@ func (g *Gateway) GetStatus() Status {
 	if e := g.engine; e != nil {
 		status.RejectedCount = len(e.rejected.Entries)
 		status.QuarantinedCount = e.state.Recovery.ArrivalCount
+		for _, days := range e.listUnconfirmedCurrencyDays() {
+			status.Unverifiable = append(status.Unverifiable, Gap{days, "unconfirmed_currency"})
+		}
 		if e.lacksShopperIDs {
 			status.Warnings = append(status.Warnings, "sales are withheld because too few baskets have a shopper id; "+
 				"send ids, or set privacy.anonymous_baskets to distinct")

@@ -8,16 +8,27 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// MarkUnverified makes days inexact until their control totals agree, and returns the version. An import calls it
-// before it sends their transactions, so no version has those without the mark.
-func (g *Gateway) MarkUnverified(days []cell.Day) (uint64, error) {
+// ImportMark describes an import before it sends its transactions.
+type ImportMark struct {
+	// Dates are the business days that gain a transaction.
+	Dates []cell.Day `json:"dates"`
+	// RefundTimes are the Unix times of its returns and voids.
+	RefundTimes []int64 `json:"refund_times"`
+	// Currencies are the codes and symbols that its input names, if the chain file names none.
+	Currencies []string `json:"currencies"`
+}
+
+// MarkUnverified makes the days of mark inexact until their control totals agree, and returns the version. An import
+// calls it before it sends their transactions, so no version has those without the mark.
+func (g *Gateway) MarkUnverified(mark ImportMark) (uint64, error) {
 	return g.updateState(func(e *engine) error {
 		var marked daySet
-		for _, day := range slices.Sorted(slices.Values(days)) {
+		for _, day := range slices.Sorted(slices.Values(mark.Dates)) {
 			marked.add(day, day)
 		}
 		e.state.UnverifiedDays.addAll(marked)
-		e.state.watchRevisedDays(marked, e.clock.readTime().getLatest().Unix())
+		e.watchRevisedDays(marked, mark.RefundTimes)
+		e.state.addCurrencyDays(mark.Currencies, marked)
 		e.markOutsideLanes(marked)
 		e.needsCheckpoint = true
 		return e.refreshCaveats()
@@ -32,6 +43,7 @@ func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	days := slices.Clone(e.state.UnverifiedDays)
 	days.removeAll(e.state.VerifiedDays)
 	days.removeAll(e.state.Lanes.CoveredDays.subtract(e.listOutsideDays()))
+	days.addAll(e.listUnconfirmedCurrencyDays())
 	if !slices.Equal(days, e.state.UnverifiedDays) {
 		e.state.UnverifiedDays, e.needsCheckpoint = days, true
 	}

@@ -10,7 +10,7 @@ import (
 func TestMarkedDayIsUnverifiedUntilItsTotalsAndCountAgree(t *testing.T) {
 	s := newTestStore(t)
 	s.advanceTo(9 * time.Hour)
-	_, err := s.MarkUnverified([]cell.Day{getTestDay(-1)})
+	_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{getTestDay(-1)}})
 	s.requireNoError(err)
 	s.send(newSales("a", 20, -oneDay)...)
 	s.restart(s.disk.CopyAfterPowerLoss(nil))
@@ -47,7 +47,7 @@ func TestUpgradeCountsTheRetainedTransactions(t *testing.T) {
 func TestUnsyncedMarkSurvivesADamagedCheckpoint(t *testing.T) {
 	s := newTestStore(t)
 	s.advanceTo(9 * time.Hour)
-	_, err := s.MarkUnverified([]cell.Day{getTestDay(-1)})
+	_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{getTestDay(-1)}})
 	s.requireNoError(err)
 	s.send(newSales("a", 20, -oneDay)...)
 	files := s.disk.CopyFiles()

@@ -66,11 +66,10 @@ func (s *sender) describeInexactDays(ctx context.Context, days []cell.Day) error
 		index, isVerified := slices.BinarySearch(s.report.VerifiedDays, day.String())
 		if slices.ContainsFunc(s.status.Unverified, func(marked cell.DayRange) bool { return marked.Contains(day) }) {
 			s.report.UnverifiedDays = append(s.report.UnverifiedDays, day.String())
-			if isVerified { // After a loss, a day's totals count only once every day that can revise it has agreed too.
+			if isVerified {
 				s.report.VerifiedDays = slices.Delete(s.report.VerifiedDays, index, index+1)
-				warnings = append(warnings, day.String()+" agrees with its totals and stays unverified, because the gateway "+
-					"is recovering from a loss; import each other day that it lists with --totals, the day of the recovery "+
-					"once it has ended")
+				warnings = append(warnings,
+					day.String()+" agrees with its totals and stays unverified, because "+s.explainUnverifiedDay(day))
 			}
 		}
 		for _, gap := range s.status.Gaps {
@@ -86,4 +85,17 @@ func (s *sender) describeInexactDays(ctx context.Context, days []cell.Day) error
 	}
 	s.report.Warnings = append(s.report.Warnings, warnings[:min(len(warnings), 1)]...)
 	return nil
+}
+
+// explainUnverifiedDay returns why the totals of day have not verified it, and the remedy.
+func (s *sender) explainUnverifiedDay(day cell.Day) string {
+	for _, flagged := range s.status.Unverifiable {
+		if flagged.Contains(day) && flagged.Reason == "unconfirmed_currency" {
+			return "it was imported in a currency that the chain file does not name; set currency there if every store " +
+				"uses it, and run storesum cluster apply"
+		}
+	}
+	// After a loss, a day's totals count only once every day that can revise it has agreed too.
+	return "the gateway is recovering from a loss; import each other day that it lists with --totals, the day of the " +
+		"recovery once it has ended"
 }

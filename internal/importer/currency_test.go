@@ -17,20 +17,25 @@ func TestInputInAnotherCurrencyThanTheChainsIsRejected(t *testing.T) {
 	}
 }
 
-func TestNamedCurrencyIsRefusedInAChainWithoutOne(t *testing.T) {
+func TestNamedCurrencyIsNeverExactInAChainWithoutOne(t *testing.T) {
 	const remedy = "add a line such as currency: USD to the chain file"
-	catalog := *testCatalog
+	catalog, till := *testCatalog, readSample("cases/till.yaml")
 	catalog.Currency = ""
-	for mappingLine, amount := range map[string]string{"currency: CAD": "3.00", "": "$3.00"} {
-		s, mapping := newTestStore(t, &catalog), readSample("cases/till.yaml")+mappingLine
-		content := expandRows("H|A:milk,1," + amount + ",sale|")
-		line := `{"id":"1","type":"sale","time":"2027-01-04T10:00:00Z","currency":"usd",` +
-			`"lines":[{"category":"milk","units":1,"amount_cents":300}]}`
-		for _, store := range []*testStore{s, s.withTrust(), s.withTotals("2027-01-04,300,0,1")} {
-			_, err := store.importFiles(mapping, content)
-			checkOutcome(t, mappingLine, describeGateway(t, s.gateway), fmt.Sprint(err), noTotals, remedy)
-			_, err = store.importFiles("shopper_id: none", line)
-			checkOutcome(t, "JSON Lines", describeGateway(t, s.gateway), fmt.Sprint(err), noTotals, remedy)
+	for _, input := range []struct{ mapping, content string }{
+		{till + "currency: CAD", expandRows("H|A:milk,1,3.00,sale|")},
+		{till, expandRows("H|A:milk,1,$3.00,sale|")},
+		{"shopper_id: none", `{"id":"1","type":"sale","time":"2027-01-04T10:00:00Z","currency":"usd",` +
+			`"lines":[{"category":"milk","units":1,"amount_cents":300}]}`},
+	} {
+		s := newTestStore(t, &catalog)
+		withTotals := s.withTotals("2027-01-04,300,0,1")
+		for _, withEvidence := range []*testStore{s.withTrust(), withTotals} {
+			_, err := withEvidence.importFiles(input.mapping, input.content)
+			checkOutcome(t, input.content, describeGateway(t, s.gateway), fmt.Sprint(err), noTotals, remedy)
 		}
+		s.checkImport("300", remedy, input.mapping, input.content)
+		s.checkExactness("2027-01-04", false)
+		withTotals.checkImport("300", "a currency that the chain file does not name", till)
+		s.checkExactness("2027-01-04", false)
 	}
 }

@@ -137,8 +137,25 @@ func (s *sender) compareEvidence(ctx context.Context, plan *importPlan) error {
 				"transactions with their times and amounts; only --totals verifies that day")
 		}
 	}
-	if len(days) == 0 {
-		return nil
+	return s.markUnverified(ctx, days, slices.Concat(plan.unsent, plan.conflictingLines))
+}
+
+// markUnverified tells the gateway what the control totals of days cannot show about entries.
+func (s *sender) markUnverified(ctx context.Context, days []cell.Day, entries []*receipt.Entry) error {
+	const maxTimeCount = 50_000 // It keeps a request under the gateway's 1 MiB.
+	var times []int64
+	for _, e := range entries {
+		if slices.ContainsFunc(e.Parts, func(p receipt.Transaction) bool { return p.Kind != mapping.KindSale }) {
+			times = append(times, e.Time.Unix())
+		}
 	}
-	return s.callGateway(ctx, http.MethodPost, "/v1/days/unverified", map[string]any{"dates": days}, nil)
+	for isSent := len(days) == 0; !isSent; isSent = len(times) == 0 {
+		count := min(len(times), maxTimeCount)
+		mark := map[string]any{"dates": days, "refund_times": times[:count], "currencies": s.listUnconfirmedCurrencies()}
+		if err := s.callGateway(ctx, http.MethodPost, "/v1/days/unverified", mark, nil); err != nil {
+			return err
+		}
+		times = times[count:]
+	}
+	return nil
 }

@@ -108,9 +108,6 @@ func TestImportsMarkDoesNotNameTheSaleOfALaterReturn(t *testing.T) {
 }
 
 func TestUnverifiedRefundOfAFastClockMakesItsSalesDayUnverified(t *testing.T) {
-	if knownbug.ExpectFailure(t, `isExact\(2027-01-04\) is true`) {
-		return
-	}
 	s := newTestStore(t, testCatalog)
 	s.withTrust().checkImport("14500", "", journalMapping, repeatRow(liveSale, 10, 10))
 	s.checkImport("13500", "", journalMapping, s.formatPresentLine(returnFields, time.Minute))

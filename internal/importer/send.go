@@ -49,7 +49,8 @@ type gatewayStatus struct {
 	IsClockConfirmed bool `json:"clock_confirmed"`
 	Gaps             []flaggedDays
 	// Unverified is nil from a gateway that cannot mark days.
-	Unverified []cell.DayRange
+	Unverified   []cell.DayRange
+	Unverifiable []flaggedDays
 }
 
 type flaggedDays struct {
@@ -78,7 +79,7 @@ type sender struct {
 func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options SendOptions) (*Report, error) {
 	s := &sender{Import: i, SendOptions: options, gateway: gateway}
 	s.rejectedDates, s.reportedIDs = map[string]bool{}, map[string]bool{}
-	if err := i.checkChainCurrency(); err != nil {
+	if err := i.checkChainCurrency(); err != nil && s.hasEvidence() {
 		return nil, err
 	}
 	if err := s.checkGateway(ctx); err != nil {

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -87,18 +86,30 @@ func checkOneCurrency(sources []*receipt.Source) error {
 	return nil
 }
 
-// checkChainCurrency fails if the mapping or an export names a currency and the chain file does not. An import sees one
-// store, so nothing then shows that the other stores' amounts can be added to its own.
-func (i *Import) checkChainCurrency() error {
-	mark := i.Currency
-	for _, s := range i.sources {
-		mark = cmp.Or(mark, cmp.Or(slices.Sorted(maps.Keys(s.Currencies))...))
+// listUnconfirmedCurrencies returns the currencies that the mapping or an export names, if the chain file names none.
+// An import sees one store, so nothing then shows that the other stores' amounts can be added to its own.
+func (i *Import) listUnconfirmedCurrencies() (marks []string) {
+	if i.Catalog.Currency != "" {
+		return nil
+	} else if i.Currency != "" {
+		return []string{i.Currency}
 	}
-	if mark == "" || i.Catalog.Currency != "" {
+	for _, s := range i.sources {
+		for mark := range s.Currencies {
+			marks = append(marks, fmt.Sprintf("%.20s", mark))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(marks)))
+}
+
+// checkChainCurrency fails if the import has an unconfirmed currency.
+func (i *Import) checkChainCurrency() error {
+	marks := i.listUnconfirmedCurrencies()
+	if len(marks) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the amounts are in %.20s and the chain file names no currency, so other stores' can differ; "+
-		"add a line such as currency: USD to the chain file, and run storesum cluster apply", mark)
+	return fmt.Errorf("the amounts are in %s and the chain file names no currency, so other stores' can differ; "+
+		"add a line such as currency: USD to the chain file, and run storesum cluster apply", marks[0])
 }
 
 // checkTaxFlags judges the flags of all files together, since a file of one transaction can have only zero-rated items.

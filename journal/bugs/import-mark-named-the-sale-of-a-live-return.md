@@ -6,8 +6,10 @@
 
 **Cause.** The gateway followed every refund that was dated on an unverified imported day, not only the import's.
 
-**Fix.** It follows a refund only if its id is derived, or if it is dated no later than the last import's mark.
+**Fix.** The import's mark has the times of its refunds, and the gateway follows only records with those times. The records that give a void its effect or link a return later have the same time, so the log needs no mark.
 
-**What remains.** The log does not say which JSON lines an import has sent. A till's backlog from before the import is still followed, and an imported JSON refund that is dated in the future is not.
+**Failed attempt.** Following each refund with a derived id, or dated no later than the mark. A till's backlog was followed, and an imported JSON refund or any void from a fast clock was not.
 
-**Tests.** `importer.TestImportsMarkDoesNotNameTheSaleOfALaterReturn`, and `importer.TestUnverifiedRefundOfAFastClockMakesItsSalesDayUnverified`, which is marked as a known bug.
+**Not chosen.** A mark in the log: its flags are all taken, and derived records would have to inherit it.
+
+**Tests.** `importer.TestImportsMarkDoesNotNameTheSaleOfALaterReturn`, `importer.TestImportsMarkDoesNotNameTheSaleOfABacklogReturn`, `importer.TestUnverifiedRefundOfAFastClockMakesItsSalesDayUnverified`, `importer.TestUnverifiedVoidOfAFastClockMakesItsSalesDayUnverified`.

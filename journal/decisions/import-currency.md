@@ -13,5 +13,7 @@ what a named currency means in a chain without the key, as every existing chain 
 | Gateways report their currency, and queries compare them | Not built. It changes the summary's and the aggregator's formats, for chains that one line would fix. |
 | Record, warn, and refuse the evidence | Chosen. Nothing stops, each import names the line to add, and the days stay `unverified`, so every answer that sums them is flagged. |
 
-**Not solved.** Amounts that name no currency cannot be checked. Neither can totals that are sent later without their files:
-the operator who has seen the warning can verify such days that way.
+The gateway keeps each such day with its currency. Totals that are sent later without their files do not verify it, and neither
+does a chain file that names another currency. Refusing the import instead was tried once more for 0.6.0, and undone for the reason above.
+
+**Not solved.** Amounts that name no currency cannot be checked.

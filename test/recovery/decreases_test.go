@@ -121,7 +121,7 @@ func (r *decreaseRunner) swapDirectory(m *machine) {
 		*m.disk = replacement
 		return syscall.EIO
 	})
-	if _, err := m.gateway.MarkUnverified(nil); err == nil {
+	if _, err := m.gateway.MarkUnverified(gateway.ImportMark{}); err == nil {
 		requireNoError(errors.New("the write to the detached directory succeeded"))
 	}
 }

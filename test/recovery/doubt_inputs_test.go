@@ -131,7 +131,7 @@ func (r *doubtRunner) addReusedID(m *machine, isRecent bool) {
 
 // importSale imports a sale of day as the importer does. The file of a cut import lacks a second one.
 func (r *doubtRunner) importSale(m *machine, day int, isCut bool) {
-	requireValue(m.gateway.MarkUnverified([]cell.Day{toDate(day)}))
+	requireValue(m.gateway.MarkUnverified(gateway.ImportMark{Dates: []cell.Day{toDate(day)}}))
 	for index := range r.relays {
 		if r.isConnected(index) {
 			r.relays[index].deliverBatch(m, r.now, unlimitedLineCount)

@@ -143,6 +143,14 @@ paths:
               type: object
               properties:
                 dates: {type: array, items: {type: string, format: date}}
+                refund_times:
+                  type: array
+                  description: The Unix times of the import's returns and voids. The days that they change are unverified too.
+                  items: {type: integer, format: int64}
+                currencies:
+                  type: array
+                  description: The currencies that the import names. Its days stay unverified until the chain's is the same.
+                  items: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}
@@ -240,6 +248,15 @@ paths:
                     type: array
                     description: The days that are not exact for lack of control totals.
                     items: {type: object, properties: {from: {type: string, format: date}, to: {type: string, format: date}}}
+                  unverifiable:
+                    type: array
+                    description: Those of them that no control totals make exact.
+                    items:
+                      type: object
+                      properties:
+                        from: {type: string, format: date}
+                        to: {type: string, format: date}
+                        reason: {type: string, enum: [unconfirmed_currency]}
                   copies: {type: integer, description: "The store's machines, up to 2, that a transaction now reaches."}
                   lanes:
                     type: array

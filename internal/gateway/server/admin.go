@@ -217,13 +217,11 @@ func (s *server) postRejected(writer http.ResponseWriter, request *http.Request)
 }
 
 func (s *server) postUnverified(writer http.ResponseWriter, request *http.Request) (any, error) {
-	var body struct {
-		Dates []cell.Day `json:"dates"`
-	}
-	if err := httpapi.DecodeJSON(writer, request, maxCommandBytes, &body); err != nil {
+	var mark gateway.ImportMark
+	if err := httpapi.DecodeJSON(writer, request, maxCommandBytes, &mark); err != nil {
 		return nil, err
 	}
-	return buildVersionReply(s.Gateway.MarkUnverified(body.Dates))
+	return buildVersionReply(s.Gateway.MarkUnverified(mark))
 }
 
 func (s *server) postResolve(writer http.ResponseWriter, request *http.Request) (any, error) {
