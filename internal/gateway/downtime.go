@@ -22,7 +22,8 @@ type downtimeState struct {
 	HasOnlyHistory bool `json:"has_only_history,omitempty"`
 	// UntradedDays had a downtime while the store was shut. Each is marked once it has a transaction or is a trading day.
 	UntradedDays daySet `json:"untraded_days,omitempty"`
-	// LackedTillsRetry is set if tills_retry was false at the last commit, and so in any downtime since.
+	// LackedTillsRetry is set if tills_retry was false at the last commit, and so in any downtime since, or before a
+	// restart that is not yet measured.
 	LackedTillsRetry bool `json:"lacked_tills_retry,omitempty"`
 }
 
@@ -30,8 +31,9 @@ type downtimeState struct {
 // because a commit can replace the saved time from which a restart's downtime follows.
 func (e *engine) markDowntimes() {
 	isCovered := e.store.TillsRetry && !e.state.LackedTillsRetry
-	if e.state.LackedTillsRetry == e.store.TillsRetry {
-		e.state.LackedTillsRetry, e.needsCheckpoint = !e.store.TillsRetry, true
+	// The restart can still grow until it is measured, and an edit does not cover its later part either.
+	if lacks := !e.store.TillsRetry || !isCovered && e.clock.canRestartGrow(); lacks != e.state.LackedTillsRetry {
+		e.state.LackedTillsRetry, e.needsCheckpoint = lacks, true
 	}
 	if len(e.state.Activity) == 0 {
 		return
@@ -54,6 +56,10 @@ func (e *engine) markDowntimes() {
 	}
 }
 
+func (c *trustedClock) canRestartGrow() bool {
+	return c.reader != nil && c.restart.Start != 0 && !c.isRestartMeasured
+}
+
 // markTradedDays marks each day of a downtime on which the store may have traded.
 func (e *engine) markTradedDays() {
 	for day := range slices.Clone(e.state.UntradedDays).iterateDays {
@@ -61,24 +67,6 @@ func (e *engine) markTradedDays() {
 			e.state.UntradedDays.remove(day, day)
 			e.state.UnverifiedDays.add(day, day)
 			e.needsCheckpoint = true
-		}
-	}
-}
-
-// addFailedBatches notes that group was not saved. Unless it is sent again, today and the days of its lines lack it.
-func (s *session) addFailedBatches(group []*batch) {
-	if s.store.TillsRetry {
-		return
-	}
-	now := s.clock.readTime().now
-	today := s.getDay(now.Unix())
-	s.failedBatchDays.add(today, today)
-	for _, member := range group {
-		for index := range member.lines {
-			instant := member.lines[index].Time
-			if member.lane == nil && instant.Before(now) && now.Sub(instant) <= s.getWindow() {
-				s.failedBatchDays.add(s.getDay(instant.Unix()), s.getDay(instant.Unix()))
-			}
 		}
 	}
 }

@@ -99,6 +99,19 @@ func TestTillsRetryInANewBundleCoversNoEarlierDowntime(t *testing.T) {
 	}
 }
 
+func TestTillsRetryInANewBundleCoversNoDowntimeThatIsMeasuredLater(t *testing.T) {
+	s, clock := newConnectedStore(t)
+	s.config.Catalog = s.config.Catalog.Clone()
+	s.config.Catalog.Stores[0].TillsRetry = true
+	for range 2 { // The second downtime follows the edit.
+		clock.elapsed += oneDay
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		s.observeTrueTime(clock)
+		s.runHours(clock, 48)
+		s.requireUnverifiedDays("1..2")
+	}
+}
+
 func TestDowntimeOfAClosureOutlastsRestartsUntilItsFirstSale(t *testing.T) {
 	s := newVerifiedStore(t)
 	s.editStore(func(store *chain.Store) {

@@ -63,8 +63,10 @@ type session struct {
 	startLogEnd *txlog.Position
 	// hasClaimed is set once this process has checked its disk against the central state, and saved an epoch.
 	hasClaimed bool
-	// failedBatchDays are the days on which this process failed to save a batch. For a till, that is a downtime.
-	failedBatchDays daySet
+	// failedBatchDays may lack a batch that was not saved. The file failedDaysName has uncommittedFailedDays, those of
+	// them that no commit has marked.
+	failedBatchDays, uncommittedFailedDays daySet
+	hasFailedDaysFile                      bool
 	// disputedStartDay is the last day of the gap of an adoption under clocks that disagreed, or 0.
 	disputedStartDay cell.Day
 	// hasOwnMark and hasCopiedMark describe the file runningMarkName.
@@ -102,7 +104,7 @@ func Open(config Config) (*Gateway, error) {
 		clock: trustedClock{reader: config.Clock, now: config.ManualTime}, peerActiveUntil: config.PeerActiveUntil,
 	}}
 	g.setCatalog(config.Catalog)
-	if err := g.readRunningMark(); err != nil {
+	if err := errors.Join(g.readRunningMark(), g.readFailedDays()); err != nil {
 		return nil, err
 	}
 	if config.Rebuild {
@@ -116,6 +118,7 @@ func Open(config Config) (*Gateway, error) {
 	g.startLogEnd = new(g.committedLogEnd)
 	if g.RunDueReleases() == nil { // It logs a failure. A gateway must start on a full disk.
 		g.ensureRunningMark()
+		g.forgetFailedDays(nil)
 	}
 	return g, nil
 }
@@ -199,6 +202,10 @@ func (g *Gateway) updateLocked(change func(*engine) error, ingestMutex *sync.Mut
 		return 0, err
 	}
 	hasWritten := false
+	var markedDays daySet
+	if len(g.engine.state.Activity) > 0 { // markDowntimes waits for the first transaction.
+		markedDays = slices.Clone(g.uncommittedFailedDays)
+	}
 	if err == nil {
 		hasWritten, err = g.engine.commitChanges()
 	}
@@ -216,6 +223,7 @@ func (g *Gateway) updateLocked(change func(*engine) error, ingestMutex *sync.Mut
 		g.writeError = nil
 		g.publishVersion()
 		g.ensureRunningMark()
+		g.forgetFailedDays(markedDays)
 	}
 	return g.engine.summary.Version, nil
 }
