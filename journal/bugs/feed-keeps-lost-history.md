@@ -9,6 +9,7 @@
 **Fix.** A new version explains a differing digest only within one epoch. After a restart, a range that differs is sent whole.
 
 The first attempt denied descent at every restart. It also sent the last two days each time, which `feed.TestPagesHaveOnlyChangedStoreDays` rightly refuses.
-So those two days, which have no digest in the cursor, are still sent only if their version or flags have changed. A digest for them needs a cursor format that aggregators of 0.5.0 would refuse during an upgrade.
+So those two days stayed open at first, on the guess that a digest for them needs a cursor that aggregators of 0.5.0 would refuse. That was wrong: they stop reading at the end of the zlib stream, so each day's digest now follows it.
+A cursor that has passed through such an aggregator lacks them, and a restart then sends both days. The cost is 8 bytes a store before base64. One prefix of a cursor, that without the digests, is now valid, so `TestDamagedCursorIsRefused` omits that length.
 
-**Tests.** `changes.TestDaysOfALostHistoryAreReplaced`.
+**Tests.** `changes.TestDaysOfALostHistoryAreReplaced`, `changes.TestOpenDaysOfALostHistoryAreReplaced`, and `upgrade.TestPreviousReleaseRunsWithCurrentNodes`, which passes one cursor between both releases.

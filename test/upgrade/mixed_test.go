@@ -3,6 +3,7 @@ package upgrade
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
@@ -56,6 +58,9 @@ func runRollingUpgrade(f *fixture) {
 		f.requireAgreement()
 		f.requireEqualReportsOnAllAggregators()
 		f.recordForcedSubqueries(callsOtherRelease)
+		if f.previous.hasChangeFeed {
+			f.requireSharedCursor()
+		}
 	}
 	if len(f.Aggregators) == 6 && (!callsOtherRelease[binary] || !callsOtherRelease[f.previous.binary]) {
 		f.t.Errorf("expected forced sub-queries in both directions, got them from %v", callsOtherRelease)
@@ -107,6 +112,19 @@ func (f *fixture) requireProgressWithout(stoppedID string) {
 				f.t.Fatalf("%s answers version %d of store %s, expected %d", r.name, version, s.ID, s.totals.Version)
 			}
 		}
+	}
+}
+
+// requireSharedCursor requires that each aggregator continues the change feed from the cursor of the one before it.
+func (f *fixture) requireSharedCursor() {
+	var page client.Changes
+	for _, aggregator := range slices.Concat(f.Aggregators, f.Aggregators) {
+		endpoint := client.NewEndpoint(aggregator.HTTPAddress, f.AnalystToken)
+		err := localcluster.WaitUntil(f.ctx, func() error {
+			return endpoint.Call(f.ctx, http.MethodGet, "/v1/changes?cursor="+page.Cursor, nil, &page)
+		})
+		endpoint.Close()
+		requireNoError(f.t, err)
 	}
 }
 

@@ -1,9 +1,11 @@
 package changes
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math"
 	"strings"
@@ -59,7 +61,7 @@ func (c *cursor) encode() string {
 		}
 	}
 	appendIntegers(c.dimensionsHash, uint64(c.clock), uint64(c.firstDay), uint64(len(c.stores)))
-	var hashes []byte // They do not compress, and would interrupt the matches of the rest.
+	var hashes, openHashes []byte // They do not compress, and would interrupt the matches of the rest.
 	for _, store := range c.stores {
 		data = append(encoding.AppendBytes(data, store.ID), byte(len(store.Segments)), 0)
 		if store.IsUnavailable {
@@ -76,13 +78,17 @@ func (c *cursor) encode() string {
 			for _, hash := range s.listHashes() {
 				hashes = binary.LittleEndian.AppendUint32(hashes, *hash)
 			}
+			for _, hash := range s.OpenHashes {
+				openHashes = binary.LittleEndian.AppendUint32(openHashes, hash)
+			}
 		}
 	}
 	var compressed bytes.Buffer
 	compressor := zlib.NewWriter(&compressed)
 	_, _ = compressor.Write(append(encoding.AppendBytes(nil, data), hashes...)) // A bytes.Buffer takes every write.
 	_ = compressor.Close()
-	return base64.RawURLEncoding.EncodeToString(compressed.Bytes())
+	// An aggregator of 0.5.0 ignores what follows the zlib stream, so it can continue from this cursor during an upgrade.
+	return base64.RawURLEncoding.EncodeToString(append(compressed.Bytes(), openHashes...))
 }
 
 // decodeCursor parses the result of encode, or an empty text. It calls reserveBytes before it uses much memory.
@@ -92,7 +98,9 @@ func decodeCursor(text string, reserveBytes func(int) error) (*cursor, error) {
 	}
 	const chunkBytes = 16 << 10
 	var data bytes.Buffer
-	decompressor, err := zlib.NewReader(base64.NewDecoder(base64.RawURLEncoding, strings.NewReader(text)))
+	// zlib reads no byte past its stream from an io.ByteReader.
+	source := bufio.NewReader(base64.NewDecoder(base64.RawURLEncoding, strings.NewReader(text)))
+	decompressor, err := zlib.NewReader(source)
 	isEnded := false
 	for err == nil && data.Len() < MaxCursorBytes {
 		if err := reserveBytes(decodedSizeFactor * chunkBytes); err != nil {
@@ -111,11 +119,30 @@ func decodeCursor(text string, reserveBytes func(int) error) (*cursor, error) {
 	for count := d.ReadCount(chain.MaxStores); count > 0 && d.Err() == nil && hashes.Err() == nil; count-- {
 		c.stores = append(c.stores, d.readStore())
 	}
-	if !d.IsComplete() || !hashes.IsComplete() {
+	if !d.IsComplete() || !hashes.IsComplete() || !c.readOpenHashes(source) {
 		return nil, refusal.New(refusal.Invalid,
 			"cursor %.20q is damaged or from a later release; pass the whole cursor of the last page", text)
 	}
 	return c, nil
+}
+
+// readOpenHashes reports whether the rest of source is empty, or has the OpenHashes of every segment.
+func (c *cursor) readOpenHashes(source *bufio.Reader) bool {
+	isAtEnd := func() bool {
+		_, err := source.Peek(1)
+		return errors.Is(err, io.EOF)
+	}
+	if isAtEnd() {
+		return true
+	}
+	for _, store := range c.stores {
+		for index := range store.Segments {
+			if binary.Read(source, binary.LittleEndian, store.Segments[index].State.OpenHashes[:]) != nil {
+				return false
+			}
+		}
+	}
+	return isAtEnd()
 }
 
 type cursorDecoder struct {

@@ -21,12 +21,35 @@ func compressCursor(data []byte) string {
 	return base64.RawURLEncoding.EncodeToString(compressed.Bytes())
 }
 
+// dropOpenHashes returns text as an aggregator of 0.5.0 writes it.
+func dropOpenHashes(t *testing.T, text string) string {
+	compressed, err := base64.RawURLEncoding.DecodeString(text)
+	requireEqual(t, "the error of base64", err, nil)
+	decompressor, err := zlib.NewReader(bytes.NewReader(compressed))
+	requireEqual(t, "the error of the zlib header", err, nil)
+	data, err := io.ReadAll(decompressor)
+	requireEqual(t, "the error of zlib", err, nil)
+	return compressCursor(data)
+}
+
+func TestCursorWithoutOpenHashesContinues(t *testing.T) {
+	c := newFixture(t, 5).newConsumer()
+	c.requireConvergence()
+	whole := c.cursor
+	c.cursor = dropOpenHashes(t, whole)
+	c.requireChanges()
+	requireEqual(t, "the length of the next cursor", len(c.cursor), len(whole))
+}
+
 func TestDamagedCursorIsRefused(t *testing.T) {
 	c := newFixture(t, 3).newConsumer()
 	c.readAllPages()
 	damaged := []string{"x", "!" + c.cursor, c.cursor[:20] + c.cursor[24:], compressCursor(make([]byte, MaxCursorBytes+1))}
+	damaged = append(damaged, c.cursor+"AAAA")
 	for length := 1; length < len(c.cursor); length++ {
-		damaged = append(damaged, c.cursor[:length])
+		if length != len(dropOpenHashes(t, c.cursor)) { // That prefix is the cursor of 0.5.0.
+			damaged = append(damaged, c.cursor[:length])
+		}
 	}
 	for _, text := range damaged {
 		if _, err := decodeCursor(text, reserveAnyBytes); err == nil || !strings.Contains(err.Error(), "is damaged") {

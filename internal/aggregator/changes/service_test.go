@@ -13,7 +13,6 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -54,9 +53,7 @@ func TestHoursReturnWithARestoreUnderALongerRetention(t *testing.T) {
 func TestDaysOfALostHistoryAreReplaced(t *testing.T) { requireLostDayIsReplaced(t, 6) }
 
 func TestOpenDaysOfALostHistoryAreReplaced(t *testing.T) {
-	if knownbug.ExpectFailure(t, "S1 2025-01-10 is") {
-		return
-	}
+	requireLostDayIsReplaced(t, 8)
 	requireLostDayIsReplaced(t, 9)
 }
 

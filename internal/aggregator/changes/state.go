@@ -29,6 +29,8 @@ type storeState struct {
 	// CellHashes are the digests of the days before WindowStart, and of those from then up to the open days.
 	CellHashes  [2]uint32
 	WindowStart cell.Day
+	// OpenHashes are the digests of the open days, or 0 if an aggregator of 0.5.0 has dropped them.
+	OpenHashes [openDayCount]uint32
 	// The days before ExpiredEnd have no hours. Replicas expire a day at different times, so it falls only to what the
 	// retention allows: a restore brings back the hours that a lower one has expired.
 	ExpiredEnd cell.Day
@@ -78,6 +80,20 @@ type history struct {
 func (h *history) summarize() {
 	h.Runs = slices.Clone(h.runs[max(0, len(h.runs)-maxRuns):])
 	h.CellHashes, h.ContextHash = h.hashCells(&h.storeState), h.hashContext(&h.storeState)
+	h.OpenHashes = h.hashOpenDays(&h.storeState)
+}
+
+// hashOpenDays returns the OpenHashes of h for the open days of s. None is 0.
+func (h *history) hashOpenDays(s *storeState) (hashes [openDayCount]uint32) {
+	for index := range hashes {
+		hashes[index] = 1
+	}
+	for _, day := range h.days {
+		if index := day.Day - (s.End - openDayCount); index >= 0 && index < openDayCount {
+			hashes[index] |= uint32(day.Digest)
+		}
+	}
+	return hashes
 }
 
 // hashCells returns the CellHashes of h for the ranges of s.
@@ -114,23 +130,28 @@ func (h *history) descendsFrom(old *storeState) bool {
 
 // findChanges returns, ascending, the days from first to end, exclusive, whose rows may differ between old and h.
 func (h *history) findChanges(old *storeState, first, end cell.Day) (changed []cell.Day) {
-	hasNewVersion := map[cell.Day]bool{}
+	isChanged := map[cell.Day]bool{}
 	var isExplained, isInDoubt [len(old.CellHashes) + 1]bool
 	isDescendant := h.descendsFrom(old)
 	for _, day := range h.days {
 		if isDescendant && day.Version > old.Version {
 			// If both tiers return to a snapshot, the next gateway process reuses the lost versions and cannot tell.
-			hasNewVersion[day.Day], isExplained[old.findHashRange(day.Day)] = true, h.Epoch == old.Epoch
+			isChanged[day.Day], isExplained[old.findHashRange(day.Day)] = true, h.Epoch == old.Epoch
 		}
 	}
 	for index, hash := range h.hashCells(old) {
 		isInDoubt[index] = hash != old.CellHashes[index] && !isExplained[index]
 	}
 	isInDoubt[len(old.CellHashes)] = !isDescendant
+	for index, hash := range h.hashOpenDays(old) {
+		if h.Epoch != old.Epoch && hash != old.OpenHashes[index] {
+			isChanged[old.End-openDayCount+cell.Day(index)] = true
+		}
+	}
 	hasSameContext := h.hashContext(old) == old.ContextHash && len(old.Runs) > 0
 	for day := max(first, min(h.First, old.First)); day < min(end, max(h.End, old.End)); day++ {
 		hadRow, hasRow := old.First <= day && day < old.End, h.First <= day && day < h.End
-		if hadRow != hasRow || hasRow && (!hasSameContext || hasNewVersion[day] || isInDoubt[old.findHashRange(day)] ||
+		if hadRow != hasRow || hasRow && (!hasSameContext || isChanged[day] || isInDoubt[old.findHashRange(day)] ||
 			(day < old.ExpiredEnd) != (day < h.ExpiredEnd) ||
 			day >= old.Runs[0].First && findFlags(old.Runs, day) != findFlags(h.runs, day)) {
 			changed = append(changed, day)
