@@ -20,6 +20,14 @@ const (
 	maxRemovedConflictIDCount = 1 << 16
 )
 
+// conflictRange stands for the removed conflicts past those limits, of all ids whose hashes have the same low 16 bits.
+// Each of these ids may have had a conflict at any Unix time from First to Last.
+type conflictRange struct {
+	First      int64 `json:"first"`
+	Last       int64 `json:"last"`
+	RejectedAt int64 `json:"rejected_at"`
+}
+
 // removedConflicts has the Unix times of the first conflicts of one id, and that of their last rejection.
 type removedConflicts struct {
 	Times      []int64 `json:"times"`
@@ -31,30 +39,42 @@ func (e *RejectedEntry) isVoidableConflict() bool {
 }
 
 func (l *rejectedList) addRemovedConflict(entry *RejectedEntry) {
-	if !entry.isVoidableConflict() || len(l.RemovedConflicts) >= maxRemovedConflictIDCount {
+	if !entry.isVoidableConflict() {
 		return
 	}
-	removed, unixTime := l.RemovedConflicts[link.HashID(entry.ID)], entry.Transaction.Time.Unix()
-	if len(removed.Times) < maxComparedConflictCount && !slices.Contains(removed.Times, unixTime) {
+	idHash, unixTime, rejectedAt := link.HashID(entry.ID), entry.Transaction.Time.Unix(), entry.RejectedAt.Unix()
+	removed, isListed := l.RemovedConflicts[idHash]
+	switch hasEntry := isListed || len(l.RemovedConflicts) < maxRemovedConflictIDCount; {
+	case slices.Contains(removed.Times, unixTime):
+	case hasEntry && len(removed.Times) < maxComparedConflictCount:
 		removed.Times = append(removed.Times, unixTime)
+	default:
+		shared := cmp.Or(l.ConflictRanges[uint16(idHash)], conflictRange{unixTime, unixTime, rejectedAt})
+		l.ConflictRanges[uint16(idHash)] = conflictRange{
+			min(shared.First, unixTime), max(shared.Last, unixTime), max(shared.RejectedAt, rejectedAt),
+		}
+		return
 	}
-	removed.RejectedAt = max(removed.RejectedAt, entry.RejectedAt.Unix())
-	l.RemovedConflicts[link.HashID(entry.ID)] = removed
+	removed.RejectedAt = max(removed.RejectedAt, rejectedAt)
+	l.RemovedConflicts[idHash] = removed
 }
 
 // forgetRemovedConflicts forgets the conflicts whose id's first owner is deleted, as is a transaction that arrived
 // after them. deletedThrough is checkpointState.DeletedThrough.
 func (l *rejectedList) forgetRemovedConflicts(deletedThrough int64) {
-	previousCount := len(l.RemovedConflicts)
-	maps.DeleteFunc(l.RemovedConflicts, func(_ uint64, removed removedConflicts) bool {
-		return removed.RejectedAt+int64(maxFutureTime/time.Second) < deletedThrough
-	})
-	l.needsSnapshot = l.needsSnapshot || len(l.RemovedConflicts) < previousCount
+	previousCount, limit := len(l.RemovedConflicts)+len(l.ConflictRanges), deletedThrough-int64(maxFutureTime/time.Second)
+	maps.DeleteFunc(l.RemovedConflicts, func(_ uint64, r removedConflicts) bool { return r.RejectedAt < limit })
+	maps.DeleteFunc(l.ConflictRanges, func(_ uint16, r conflictRange) bool { return r.RejectedAt < limit })
+	l.needsSnapshot = l.needsSnapshot || len(l.RemovedConflicts)+len(l.ConflictRanges) < previousCount
 }
 
-// listConflictTimes returns the Unix times of the conflicts of id, listed or removed.
-func (l *rejectedList) listConflictTimes(id string) []int64 {
+// listConflictTimes returns the Unix times of the conflicts of id, listed or removed. Of a conflictRange it returns the
+// latest time up to voidTime.
+func (l *rejectedList) listConflictTimes(id string, voidTime int64) []int64 {
 	times, sequences := slices.Clone(l.RemovedConflicts[link.HashID(id)].Times), l.sequencesByID[id]
+	if shared, found := l.ConflictRanges[uint16(link.HashID(id))]; found && shared.First <= voidTime {
+		times = append(times, min(shared.Last, voidTime))
+	}
 	for _, sequence := range sequences[max(len(sequences)-maxComparedConflictCount, 0):] {
 		if entry := l.getEntry(sequence); entry.isVoidableConflict() {
 			times = append(times, entry.Transaction.Time.Unix())
@@ -71,7 +91,7 @@ func (e *engine) checkSharedOriginalID(void *link.Record) error {
 		return err
 	}
 	latest := link.SelectOriginal(originals, void.Time)
-	for _, unixTime := range e.rejected.listConflictTimes(void.OriginalID) {
+	for _, unixTime := range e.rejected.listConflictTimes(void.OriginalID, void.Time) {
 		if unixTime <= void.Time && (latest == nil || unixTime > latest.Time) {
 			latest = &link.Record{Time: unixTime}
 		}

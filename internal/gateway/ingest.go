@@ -126,6 +126,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		case isRejected:
 			rejected.Line, rejected.ID = line.Number, line.ID+member.idSuffixes[line.Number]
 			rejected.hasDerivedID = hasDerivedID
+			e.noteUnstableVerdict(member, line.Time, rejected, arrived)
 			if rejected.lacksOriginal {
 				linkedIDs = append(linkedIDs, line.OriginalID)
 			}
@@ -145,6 +146,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			member.countDuplicate(&report, line)
 		default:
 			report.Accepted++
+			e.noteUnstableVerdict(member, line.Time, nil, arrived)
 			e.discardOutdatedEvidence(member, saved.Day)
 			e.reportEvictedVoid(saved, reading.now)
 			if !member.isHistory {

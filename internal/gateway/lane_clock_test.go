@@ -50,11 +50,21 @@ func TestClaimEndsAtTheTrustedTime(t *testing.T) {
 }
 
 func TestConfirmationByAJumpedClockRejectsNoCurrentSale(t *testing.T) {
-	s, clock := newSystemClockLaneStore(t, 0)
-	clock.elapsed, clock.offset = time.Hour, 45*oneDay
-	s.confirmInRelay(s.a, s.a, 45*oneDay+time.Hour, newSales("a", 5, 0)...)
-	if report := s.deliverThrough(s.a, testStart.Add(time.Hour)); len(report.Rejected) > 0 {
-		t.Errorf("the rejections are %+v, expected none", report.Rejected)
+	for _, isChecked := range []bool{false, true} {
+		s, clock := newSystemClockLaneStore(t, 0)
+		s.confirmInRelay(s.a, s.a, 45*oneDay+time.Hour, newSales("a", 5, 0)...)
+		if isChecked { // Its own clock refutes the confirmation.
+			s.ObserveCentralTime(testStart)
+		} else { // It shares the jump, by which an outbox extends each window.
+			clock.offset = 45 * oneDay
+			for index := range s.a.confirmations {
+				s.a.confirmations[index].WindowDays += 46
+			}
+		}
+		clock.elapsed = time.Hour
+		if report := s.deliverThrough(s.a, testStart.Add(time.Hour)); len(report.Rejected) > 0 {
+			t.Errorf("isChecked=%t: the rejections are %+v, expected none", isChecked, report.Rejected)
+		}
 	}
 }
 

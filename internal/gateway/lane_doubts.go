@@ -142,20 +142,25 @@ func (g *Gateway) inheritDoubts(header lane.Header) error {
 		return err
 	}
 	_, err = g.updateState(func(e *engine) error {
-		lanes := &e.state.Lanes
-		if lanes.hasAdopted(received) || slices.ContainsFunc(lanes.Inherited, func(inherited doubts) bool {
-			return encodeDoubts(inherited) == header.Doubts
-		}) {
-			return nil
-		}
-		lanes.Inherited, e.needsCheckpoint = append(lanes.Inherited, received), true
-		if len(lanes.Inherited) > maxInheritedCount {
-			lanes.Inherited[1].addAll(lanes.Inherited[0])
-			lanes.Inherited[1].Epoch, lanes.Inherited = 0, lanes.Inherited[1:]
-		}
+		e.needsCheckpoint = e.state.Lanes.addInherited(received) || e.needsCheckpoint
 		return nil
 	})
 	return err
+}
+
+// addInherited reports whether added is new.
+func (s *laneState) addInherited(added doubts) bool {
+	encoded := encodeDoubts(added)
+	isEqual := func(inherited doubts) bool { return encodeDoubts(inherited) == encoded }
+	if encoded == "" || s.hasAdopted(added) || slices.ContainsFunc(s.Inherited, isEqual) {
+		return false
+	}
+	s.Inherited = append(s.Inherited, added)
+	if len(s.Inherited) > maxInheritedCount {
+		s.Inherited[1].addAll(s.Inherited[0])
+		s.Inherited[1].Epoch, s.Inherited = 0, s.Inherited[1:]
+	}
+	return true
 }
 
 func (g *Gateway) hasExchanged(header lane.Header) bool {
@@ -196,7 +201,7 @@ func (e *engine) applyInheritedDoubts() bool {
 		e.discardControlTotals(inherited.Unacked)
 		e.discardControlTotals(inherited.Mismatched)
 	}
-	lanes.Inherited = nil
+	lanes.Inherited, e.needsCheckpoint = nil, true
 	e.listRejectedDays()
 	return true
 }

@@ -37,6 +37,8 @@ type laneBatch struct {
 	isOutOfSequence bool
 	// claimTime ends the batch's correction window. Since then, another gateway may have accepted its lines.
 	claimTime time.Time
+	// doubts follow from the batch's lines. See noteUnstableVerdict.
+	doubts doubts
 }
 
 // IngestLane is Ingest for a batch of an outbox.
@@ -100,11 +102,12 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		}
 		e.uncoverSignOff(lanes.Cursors[header.Lane], cursor, reading.getLatest())
 		changed := laneCursors{Cursors: map[string]lane.Cursor{header.Lane: cursor}, ReplayStart: lanes.ReplayStart}
+		lanes.addInherited(member.lane.doubts)
 		ownDoubts = e.encodeOwnDoubts()
 		if exchange := (doubtExchange{header.Doubts, ownDoubts}); exchange != lanes.Exchanges[header.Lane] {
 			changed.Exchanges = map[string]doubtExchange{header.Lane: exchange}
 		}
-		encoded, _ := json.Marshal(changed) // It has only strings and integers.
+		encoded, _ := json.Marshal(laneRecord{changed, member.lane.doubts}) // It has only strings and numbers.
 		e.log.Append(append([]byte{byte(link.KindLaneCursor)}, encoded...))
 		lanes.mergeCursors(changed)
 	} else {
@@ -158,7 +161,13 @@ func (s *session) getReplayStart() cell.Day {
 	return max(s.getDay(s.clock.readTime().getEarliest().Unix())-cell.Day(dayCount), 1)
 }
 
-// laneCursors is part of a checkpoint and, with one cursor, the payload of a link.KindLaneCursor record.
+// laneRecord is the payload of a link.KindLaneCursor record: one cursor, and the doubts that its batch has raised.
+type laneRecord struct {
+	laneCursors
+	Doubts doubts `json:"doubts,omitzero"`
+}
+
+// laneCursors is part of a checkpoint.
 type laneCursors struct {
 	Cursors map[string]lane.Cursor `json:"cursors,omitempty"`
 	// ReplayStart is the first day of which a replay is recorded, and so the first that a cursor can cover.
@@ -178,9 +187,10 @@ func (c *laneCursors) mergeCursors(changed laneCursors) {
 	c.ReplayStart = changed.ReplayStart
 }
 
-func (c *laneCursors) applyRecord(payload []byte) error {
-	var changed laneCursors
+func (s *laneState) applyRecord(payload []byte) error {
+	var changed laneRecord
 	err := json.Unmarshal(payload[1:], &changed)
-	c.mergeCursors(changed)
+	s.mergeCursors(changed.laneCursors)
+	s.addInherited(changed.Doubts)
 	return err
 }

@@ -29,6 +29,7 @@ type rejectedList struct {
 	ClearedRefundDays daySet `json:"cleared_refund_days,omitempty"`
 	// RemovedConflicts has, by link.HashID, the conflicts that have left Entries, since a void can still mean one.
 	RemovedConflicts map[uint64]removedConflicts `json:"removed_conflicts,omitempty"`
+	ConflictRanges   map[uint16]conflictRange    `json:"conflict_ranges,omitempty"`
 	// ResentIDSums has, for each day whose raw data is deleted, the dayTotals.IDSum of the history refused since.
 	ResentIDSums map[cell.Day]uint64 `json:"resent_id_sums,omitempty"`
 	// UnverifiedDays have had a rejection since their last control total of sales, and UnverifiedRefundDays since that of

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -15,8 +14,8 @@ func TestLineWithoutAValidTimeIsAGapOfEachDayThatItMayBeOf(t *testing.T) {
 	}{
 		{9 * time.Hour, `{"id":"x","time":"2027-01-04T15:00:00"}`, "0..0"},
 		{9 * time.Hour, "{\"id\":\"x\",\"name\":\"\xe9\",\"time\":\"2027-01-05T15:00:00Z\"}", "1..1"},
-		{time.Hour, `{"id":"x","time":"5 January"}`, "1..1"},
-		{9 * time.Hour, `{"id":"x","time":"5 January"}`, ""},
+		{time.Hour, `{"id":"x","time":"5 January"}`, "0..1"},
+		{9 * time.Hour, `{"id":"x","time":"5 January"}`, "0..1"},
 	} {
 		s := newTestStore(t)
 		s.tradeDays(0, 0)
@@ -26,11 +25,7 @@ func TestLineWithoutAValidTimeIsAGapOfEachDayThatItMayBeOf(t *testing.T) {
 		s.requireNoError(err)
 		_, err = s.ClearGaps(getTestDay(2), getTestDay(2))
 		s.requireNoError(err)
-		if test.expected == "" {
-			s.requireGaps("cleared 2..2")
-		} else {
-			s.requireGaps("rejected_transactions " + test.expected + ", cleared 2..2")
-		}
+		s.requireGaps("rejected_transactions " + test.expected + ", cleared 2..2")
 	}
 }
 
@@ -67,14 +62,11 @@ func TestVoidCancelsTheSavedPartsOfAReceiptWithoutItsFirst(t *testing.T) {
 }
 
 func TestLineWithoutADateIsAGapOfClosedDaysToo(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is no gap`) {
-		return
-	}
 	s := newTestStore(t)
-	s.tradeDays(0, 0)
+	s.closeWithCounts(s.tradeDays(0, 2), 1, 1)
 	_, err := s.Ingest(parseLines(t, []byte(`{"id":"late","time":"4 January"}`)), false)
 	s.requireNoError(err)
-	if !s.hasGapOnDay(0) {
-		t.Error("day 0 is no gap")
-	}
+	s.requireGaps("rejected_transactions 0..0, rejected_transactions 2..3")
+	s.resolveRejections("late")
+	s.requireGaps("")
 }

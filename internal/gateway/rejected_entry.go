@@ -48,8 +48,8 @@ type RejectedEntry struct {
 
 // getSize returns about the size of the entry's JSON.
 func (e *RejectedEntry) getSize() int {
-	const entryBytes, transactionBytes, itemBytes = 160, 128, 64
-	size := entryBytes + len(e.ID) + len(e.VoidedID) + len(e.OriginalID) + len(e.Message)
+	const entryBytes, transactionBytes, itemBytes, dayBytes = 160, 128, 64, 13
+	size := entryBytes + len(e.ID) + len(e.VoidedID) + len(e.OriginalID) + len(e.Message) + dayBytes*len(e.PossibleDays)
 	if e.Transaction != nil {
 		size += transactionBytes + len(e.ID) + len(e.Transaction.OriginalID)
 		for _, item := range e.Transaction.Items {

@@ -31,6 +31,7 @@ func (s *session) loadRejected(name string) (*rejectedList, error) {
 	list := &rejectedList{
 		ResentIDSums: map[cell.Day]uint64{}, EvictedRefunds: map[cell.Day]evictedRefunds{},
 		EvictedVoids: map[uint64]cell.Day{}, RemovedConflicts: map[uint64]removedConflicts{},
+		ConflictRanges: map[uint16]conflictRange{},
 	}
 	payload, err := vfs.ReadChecksummed(s.directory, name, rejectedFormat)
 	switch {

@@ -111,11 +111,16 @@ func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arriva
 	if entry.OtherDay == entry.Day {
 		entry.OtherDay = 0
 	}
+	var possibleDays daySet
 	if line.LenientTime != nil {
-		entry.PossibleDays = slices.DeleteFunc(e.listPossibleDays(*line.LenientTime, clock.now), func(day cell.Day) bool {
-			return day == entry.Day || day == entry.OtherDay
-		})
+		possibleDays = e.listPossibleDays(*line.LenientTime, clock.now, arrived.mayBeOfAnyAge())
 	}
+	if latestDay := e.getDay(clock.getLatest().Unix()); rejected.Code == CodeTooOld && arrived.hasConfirmation() {
+		possibleDays.add(latestDay, latestDay) // The clock that gave today may be slow.
+	}
+	entry.PossibleDays = slices.DeleteFunc(slices.Collect(possibleDays.iterateDays), func(day cell.Day) bool {
+		return day == entry.Day || day == entry.OtherDay
+	})
 	if line.Err == nil {
 		entry.Transaction = new(e.shoppers.hashTransaction(line.Transaction))
 	}
@@ -126,17 +131,22 @@ func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arriva
 }
 
 // listPossibleDays returns the days that a line without a valid time may be of, if it arrives at now: those that it
-// seems to state or, without any, those whose late window is open.
-func (e *engine) listPossibleDays(stated pos.LenientTime, now time.Time) []cell.Day {
-	var days daySet
+// seems to state. Without any, they are those whose late window is open, and the other recorded days of the correction
+// window that no control totals verify. The arrival of history says nothing of those.
+func (e *engine) listPossibleDays(stated pos.LenientTime, now time.Time, isHistory bool) (days daySet) {
 	today := e.getDay(now.Unix())
 	for _, instant := range stated.ListInstants(e.store.Calendar.GetLocation(today)) {
 		days.add(e.getDay(instant.Unix()), e.getDay(instant.Unix()))
 	}
-	if len(days) == 0 {
-		days.add(e.getDay(now.Add(-e.catalog.GetLateWindow()).Unix()), today)
+	if len(days) > 0 {
+		return days
 	}
-	return slices.Collect(days.iterateDays)
+	if first := e.getDay(e.builder.recordingSince); !isHistory && e.builder.recordingSince != 0 && first <= today {
+		days.add(max(e.getFirstRevisableDay(now.Unix()), first), today)
+		days.removeAll(e.state.VerifiedDays)
+	}
+	days.add(e.getDay(now.Add(-e.catalog.GetLateWindow()).Unix()), today)
+	return days
 }
 
 // flushRejections prepares the changes of the rejected list for the next commit, and updates its gaps.

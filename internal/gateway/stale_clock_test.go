@@ -3,8 +3,6 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 const staleDiskAge = 40 * oneDay
@@ -26,6 +24,9 @@ func checkStaleDiskVerdicts(t *testing.T, clockError time.Duration, isOnline boo
 		t.Errorf("clockError=%s isOnline=%t: the report is %+v, expected 5 accepted and 3 too_old",
 			clockError, isOnline, report.IngestReport)
 	}
+	if !s.hasGapOnDay(int(staleDiskAge / oneDay)) {
+		t.Errorf("clockError=%s isOnline=%t: the day of the confirmation is no gap", clockError, isOnline)
+	}
 }
 
 func TestStaleSavedTimeWidensNoCorrectionWindow(t *testing.T) {
@@ -37,8 +38,5 @@ func TestStaleSavedTimeWidensNoCorrectionWindow(t *testing.T) {
 }
 
 func TestSlowOfflineClockWidensNoCorrectionWindow(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Accepted:8 .* expected 5 accepted`) {
-		return
-	}
 	checkStaleDiskVerdicts(t, -staleDiskAge, false)
 }

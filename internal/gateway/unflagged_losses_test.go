@@ -3,7 +3,6 @@ package gateway
 // Open bugs that leave a day wrong and without a flag.
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/knownbug"
 )
@@ -67,30 +65,6 @@ func TestRestoreOfBothTiersFlagsALostImportIntoAClosure(t *testing.T) {
 	s.settle()
 	if !s.isFlagged(1) {
 		t.Error("day 1 is exact without its imported sales")
-	}
-}
-
-func TestVoidOfARemovedConflictBeyondTheIDLimitKeepsTheFirstSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the net sales are 0 cents and isFlagged\(0\)=false`) {
-		return
-	}
-	const reuseTime = 2*oneDay + time.Hour
-	s := newTestStore(t)
-	s.send(newSale("reused", time.Hour, 50000))
-	s.advanceTo(reuseTime)
-	s.closeWithCount(0, 1)
-	unixTime := testStart.Add(reuseTime).Unix()
-	other := removedConflicts{Times: []int64{unixTime}, RejectedAt: unixTime}
-	for index := range maxRemovedConflictIDCount {
-		s.engine.rejected.RemovedConflicts[link.HashID(fmt.Sprint("other-", index))] = other
-	}
-	s.sendForCodes(false, newSale("reused", reuseTime, 700))
-	s.resolveRejections("reused")
-	s.sendForCodes(false, newVoid("void", "reused", reuseTime))
-	s.settle()
-	recorded := s.getRecorded()
-	if cents := recorded.SalesCents - recorded.RefundCents; cents != 50000 && !s.isFlagged(0) {
-		t.Errorf("the net sales are %d cents and isFlagged(0)=false, expected 50000 or a flag", cents)
 	}
 }
 

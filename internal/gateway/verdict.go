@@ -31,6 +31,8 @@ type arrival struct {
 	windowDays int
 	// confirmation is that of the current line, with the id of its origin. Its Time is 0 if that is not known.
 	confirmation lane.Confirmation
+	// estimatedTime is the lane's estimate of an unknown confirmation time, in Unix seconds, or 0.
+	estimatedTime int64
 	// originalID is the saved id of the current line's original. See findMeantOriginal.
 	originalID string
 	// isFromRelay is set if a relay sends the line with its confirmation. Only a relay's claims show which lines it has
@@ -79,6 +81,10 @@ func (e *engine) applyConfirmation(arrived *arrival, member *batch, line *pos.Li
 		return cmp.Compare(other.Number, number)
 	})
 	confirmation := header.Confirmations[index]
+	arrived.estimatedTime = 0
+	if confirmation.IsEstimate {
+		arrived.estimatedTime, confirmation.Time = confirmation.Time, 0
+	}
 	confirmation.Origin = cmp.Or(confirmation.Origin, header.Lane)
 	confirmation.WindowDays = cmp.Or(confirmation.WindowDays, e.catalog.CorrectionWindowDays)
 	arrived.confirmation, arrived.isCopy = confirmation, confirmation.Origin != header.Lane
@@ -109,10 +115,11 @@ func (a *arrival) getVerdictClock() clockReading {
 func (a *arrival) mayBeOfAnyAge() bool { return a.isHistory && !a.hasConfirmation() }
 
 // checkWindow rejects a transaction at instant that is too late or too early. While clocks disagree, any may suit it.
+// The window of a confirmation already allows for the lane's uncertainty, so no clock that may be slow moves its end.
 func (a *arrival) checkWindow(instant time.Time) *Rejection {
 	clock, windowEnd, windowDays := a.getVerdictClock(), a.windowEnd, a.windowDays
 	if a.hasConfirmation() {
-		windowEnd, windowDays = clock.getEarliest(), a.confirmation.WindowDays
+		windowEnd, windowDays = clock.getLatest(), a.confirmation.WindowDays
 	}
 	var rejected *Rejection
 	switch windowStart := windowEnd.Add(-time.Duration(windowDays) * 24 * time.Hour); {
@@ -128,6 +135,23 @@ func (a *arrival) checkWindow(instant time.Time) *Rejection {
 	}
 	rejected.isMisdated = true
 	return rejected
+}
+
+// noteUnstableVerdict follows the verdict on a line at instant, which is nil if the line is newly saved. Without a
+// confirmation, a later delivery accepts a line that was rejected for its date, and may have been entered again. So no
+// lane proves the day of such a rejection, and a repeated line whose estimate is that far off makes its day unverified.
+func (e *engine) noteUnstableVerdict(member *batch, instant time.Time, verdict *Rejection, arrived *arrival) {
+	if member.lane == nil || arrived.hasConfirmation() {
+		return
+	}
+	day, age := e.getDay(instant.Unix()), time.Unix(arrived.estimatedTime, 0).Sub(instant)
+	switch {
+	case verdict != nil && verdict.isMisdated && day >= e.getReplayStart():
+		member.lane.doubts.Outside.add(day, day)
+	case verdict == nil && arrived.estimatedTime != 0 && (member.isReplay || arrived.isCopy) &&
+		(age < -maxFutureTime || age > time.Duration(e.getLongestWindowDays())*24*time.Hour):
+		member.lane.doubts.Unacked.add(day, day)
+	}
 }
 
 // checkTime applies the correction window and the store's dates.

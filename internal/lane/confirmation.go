@@ -16,6 +16,8 @@ const (
 	MaxWindowDays = 1<<16 - 1
 	// maxConfirmationTime is the end of the year 9999.
 	maxConfirmationTime = 253402300799
+	// estimateWindow is the WINDOW of a run with IsEstimate.
+	estimateWindow = "e"
 )
 
 // Confirmation has the conditions under which a lane confirmed a line. Every copy and every replay of the line has the
@@ -27,6 +29,8 @@ type Confirmation struct {
 	WindowDays int
 	// Origin is the lane that confirmed the line. In a Header it is empty if that is the sender.
 	Origin string
+	// IsEstimate is set if Time is only the line's arrival by an unchecked clock. WindowDays is then 0.
+	IsEstimate bool
 }
 
 // appendRuns appends a run SECONDS_COUNT_WINDOW_ORIGIN for each sequence of equal confirmations, until output has
@@ -40,7 +44,11 @@ func appendRuns(output []byte, confirmations []Confirmation, maxBytes int) (enco
 		if encodedCount > 0 {
 			output = append(output, '~')
 		}
-		output = fmt.Appendf(output, "%d_%d_%d_%s", first.Time-previousTime, count, first.WindowDays, first.Origin)
+		window := strconv.Itoa(first.WindowDays)
+		if first.IsEstimate {
+			window = estimateWindow
+		}
+		output = fmt.Appendf(output, "%d_%d_%s_%s", first.Time-previousTime, count, window, first.Origin)
 		previousTime, encodedCount = first.Time, encodedCount+count
 	}
 	return output, encodedCount
@@ -74,7 +82,8 @@ func parseRun(text string, previousTime int64) (run Confirmation, count int, isV
 	difference, timeError := strconv.ParseInt(fields[0], 10, 40)
 	lineCount, countError := strconv.ParseUint(fields[1], 10, 20)
 	windowDays, windowError := strconv.ParseUint(fields[2], 10, 16)
-	run = Confirmation{previousTime + difference, int(windowDays), fields[3]}
-	return run, int(lineCount), timeError == nil && countError == nil && windowError == nil && lineCount > 0 &&
+	run = Confirmation{previousTime + difference, int(windowDays), fields[3], fields[2] == estimateWindow}
+	isWindowValid := windowError == nil || run.IsEstimate
+	return run, int(lineCount), timeError == nil && countError == nil && isWindowValid && lineCount > 0 &&
 		0 <= run.Time && run.Time <= maxConfirmationTime && (run.Origin == "" || CheckID(run.Origin) == nil)
 }

@@ -9,7 +9,10 @@ import (
 func TestConfirmationsThatFitSurviveAQuery(t *testing.T) {
 	header := Header{Lane: "a", Outbox: "x"}
 	for index := range int64(8000) {
-		confirmation := Confirmation{1_800_000_000 - index/2, 30, []string{"", "till_2"}[index/2%2]}
+		confirmation := Confirmation{1_800_000_000 - index/2, 30, []string{"", "till_2"}[index/2%2], false}
+		if index/2%5 == 0 {
+			confirmation.WindowDays, confirmation.IsEstimate = 0, true
+		}
 		header.Confirmations = append(header.Confirmations, confirmation)
 	}
 	count := CountEncodable(header.Confirmations)

@@ -103,8 +103,10 @@ func (o *Outbox) listConfirmations(entries []Entry, laneID string) (confirmation
 	late := o.GetLateConfirmations()
 	for _, entry := range entries {
 		confirmation := entry.Confirmation
-		if listed := late[entry.Writer]; confirmation.Time == 0 && listed.Time != 0 {
+		if listed, isListed := late[entry.Writer]; confirmation.Time == 0 && listed.Time != 0 {
 			confirmation.Time, confirmation.WindowDays = listed.Time, listed.WindowDays
+		} else if !isListed && confirmation == (lane.Confirmation{}) { // The entry is of format version 1.
+			confirmation = lane.Confirmation{Time: max(entry.Time, 0), IsEstimate: true}
 		}
 		if confirmation.Origin == laneID {
 			confirmation.Origin = ""

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/gateway/link"
+)
+
+func TestVoidOfARemovedConflictBeyondTheIDLimitKeepsTheFirstSale(t *testing.T) {
+	const reuseTime = 2*oneDay + time.Hour
+	s := newTestStore(t)
+	s.send(newSale("reused", time.Hour, 50000), newSale("unique", time.Hour, 300))
+	s.advanceTo(reuseTime)
+	s.closeWithCount(0, 2)
+	unixTime := testStart.Add(reuseTime).Unix()
+	other := removedConflicts{Times: []int64{unixTime}, RejectedAt: unixTime}
+	for index := range maxRemovedConflictIDCount {
+		s.engine.rejected.RemovedConflicts[link.HashID(fmt.Sprint("other-", index))] = other
+	}
+	s.sendForCodes(false, newSale("reused", reuseTime, 700))
+	s.resolveRejections("reused")
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	codes := s.sendForCodes(false, newVoid("void", "reused", reuseTime), newVoid("valid", "unique", reuseTime))
+	if codes != CodeConflict {
+		t.Errorf("the codes are %q, expected one conflict", codes)
+	}
+	s.settle()
+	s.requireRecordedNet(50000)
+}
+
+func TestVoidOfARemovedConflictBeyondTheLimitOfItsIDKeepsTheOwner(t *testing.T) {
+	s := newTestStore(t)
+	s.advanceTo(5 * time.Hour)
+	s.send(newSale("reused", 2*time.Hour, 50000))
+	for index := range time.Duration(maxComparedConflictCount) {
+		s.sendForCodes(false, newSale("reused", time.Hour+index*time.Second, 700))
+	}
+	s.sendForCodes(false, newSale("reused", 3*time.Hour, 700))
+	s.resolveRejections("reused")
+	s.sendForCodes(false, newVoid("void", "reused", 3*time.Hour))
+	s.settle()
+	s.requireRecordedNet(50000)
+}
