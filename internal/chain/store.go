@@ -25,6 +25,8 @@ type Store struct {
 	TillsRetry bool `json:"tills_retry,omitempty"`
 	// Lanes lists the sources of all the store's transactions, or is empty if its tills post to the gateway directly.
 	Lanes []Lane `json:"lanes,omitempty"`
+	// LaneEdits ascend by revision. The command of release 0.5.0 has recorded none.
+	LaneEdits []LaneEdit `json:"lane_edits,omitempty"`
 	// GatewayHosts lists the names and IP addresses under which tills reach the gateway over TLS.
 	GatewayHosts []string `json:"gateway_hosts,omitempty"`
 	// Attributes maps a name, such as format or banner, to the store's value.

@@ -171,6 +171,7 @@ func (e *engine) buildSummary() *wire.Summary {
 		Caveats:           e.builder.caveats,
 		RevisableSince:    int32(e.builder.revisableSince),
 		ClosedDay:         int32(e.builder.closedDay),
+		LaneRevision:      e.store.GetLaneRevision(),
 		LongerWindowDays:  int32(e.state.LongerWindowDays),
 		LongerWindowEnd:   e.state.LongerWindowEnd,
 	}

@@ -42,6 +42,13 @@ func (s *laneStore) setLanes(lanes ...chain.Lane) {
 	s.requireNoError(s.SetCatalog(s.config.Catalog))
 }
 
+// editLanes makes the next revision, as the chain file's compiler does, and does not send it to the gateway.
+func (s *laneStore) editLanes(lanes ...chain.Lane) {
+	s.config.Catalog = s.config.Catalog.Clone()
+	s.config.Catalog.Stores[0].EditLanes(lanes, s.config.Catalog.Revision)
+	s.config.Catalog.Revision++
+}
+
 // deliverThrough sends what the gateway lacks of o, with a claim up to through.
 func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport {
 	s.t.Helper()

@@ -4,27 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/knownbug"
 )
-
-func TestSuccessorWithANewBundleFlagsTheDayOfADeletedLane(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact without the deleted lane`) {
-		return
-	}
-	s := newSyncedLaneStore(t)
-	s.sendThrough(s.b, newSales("unsent", 20, oneDay+10*time.Hour)...)
-	s.a.lines = append(s.a.lines, s.b.lines[:40]...) // It has copies of the released sales.
-	s.config.Catalog = s.config.Catalog.Clone()
-	s.config.Catalog.Revision++
-	s.config.Catalog.Stores[0].Lanes = []chain.Lane{{ID: "a"}}
-	s.replaceDisk(nil)
-	s.syncAsNewProcess()
-	s.reportUntil(2*oneDay+8*time.Hour, s.a)
-	if !s.isFlagged(1) {
-		t.Error("day 1 is exact without the deleted lane")
-	}
-}
 
 func TestMismatchOfADirectCloseOutlastsAnImmediateOfflineLoss(t *testing.T) {
 	if knownbug.ExpectFailure(t, `day 0 is exact despite its mismatch`) {

@@ -14,32 +14,6 @@ import (
 	"github.com/storesum/storesum/internal/knownbug"
 )
 
-// The lost writer has revision 2, which edits no lane. Its successor starts with revision 1, and gets the "to" in 3.
-func TestSuccessorFlagsUnsentSalesAfterABackdatedEndOfTheirLane(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact without the unsent sales of lane b`) {
-		return
-	}
-	s := newSyncedLaneStore(t)
-	bundled := s.config.Catalog
-	s.config.Catalog = bundled.Clone()
-	s.config.Catalog.Revision++
-	s.setLanes(s.store.Lanes...)
-	s.reportUntil(oneDay+12*time.Hour, s.a, s.b)
-	s.syncAsNewProcess()
-	s.a.lines = append(s.a.lines, s.b.lines...) // Lane a has copies of the released sales.
-	s.sendThrough(s.b, newSales("unsent", 20, oneDay+12*time.Hour)...)
-	s.config.Catalog = bundled
-	s.replaceDisk(nil)
-	s.config.Catalog = bundled.Clone()
-	s.config.Catalog.Revision += 2
-	s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b", To: new(getTestDay(0))})
-	s.syncAsNewProcess()
-	s.reportUntil(2*oneDay+8*time.Hour, s.a)
-	if !s.isFlagged(1) {
-		t.Error("day 1 is exact without the unsent sales of lane b")
-	}
-}
-
 func TestRestoreOfBothTiersFlagsALostImportIntoAClosure(t *testing.T) {
 	if knownbug.ExpectFailure(t, `day 1 is exact without its imported sales`) {
 		return

@@ -61,7 +61,7 @@ func listFileValues(catalog *chain.Catalog) fileValues {
 			values[prefix+" region"] = catalog.Regions[store.Region].ID
 			store.Code, store.Region, store.Shard, store.AcceptedEpoch = 0, 0, 0, 0
 			store.OwnClosures, store.FormerRegions, store.Clearings, store.HasUnsyncedLoss = nil, nil, nil, false
-			store.Retirement = chain.Retirement{}
+			store.Retirement, store.LaneEdits = chain.Retirement{}, nil
 			values.addFields(prefix, store)
 		}
 	}

@@ -297,7 +297,10 @@ type Summary struct {
 	LongerWindowDays int32 `protobuf:"varint,27,opt,name=longer_window_days,json=longerWindowDays,proto3" json:"longer_window_days,omitempty"`
 	LongerWindowEnd  int64 `protobuf:"varint,28,opt,name=longer_window_end,json=longerWindowEnd,proto3" json:"longer_window_end,omitempty"`
 	// The store's closed date, if the writer has no later transaction and refuses any, or 0. Only its successor reads it.
-	ClosedDay     int32 `protobuf:"varint,29,opt,name=closed_day,json=closedDay,proto3" json:"closed_day,omitempty"`
+	ClosedDay int32 `protobuf:"varint,29,opt,name=closed_day,json=closedDay,proto3" json:"closed_day,omitempty"`
+	// The gaps and caveats reflect each edit of the store's lanes that has changed a catalog of a lower revision. If it is
+	// 0, chain_revision counts. Only the writer's successor reads it.
+	LaneRevision  uint64 `protobuf:"varint,30,opt,name=lane_revision,json=laneRevision,proto3" json:"lane_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +492,13 @@ func (x *Summary) GetLongerWindowEnd() int64 {
 func (x *Summary) GetClosedDay() int32 {
 	if x != nil {
 		return x.ClosedDay
+	}
+	return 0
+}
+
+func (x *Summary) GetLaneRevision() uint64 {
+	if x != nil {
+		return x.LaneRevision
 	}
 	return 0
 }
@@ -1188,7 +1198,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xde\a\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\x83\b\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1215,7 +1225,8 @@ const file_state_proto_rawDesc = "" +
 	"\x12longer_window_days\x18\x1b \x01(\x05R\x10longerWindowDays\x12*\n" +
 	"\x11longer_window_end\x18\x1c \x01(\x03R\x0flongerWindowEnd\x12\x1d\n" +
 	"\n" +
-	"closed_day\x18\x1d \x01(\x05R\tclosedDay\"\xfc\x03\n" +
+	"closed_day\x18\x1d \x01(\x05R\tclosedDay\x12#\n" +
+	"\rlane_revision\x18\x1e \x01(\x04R\flaneRevision\"\xfc\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +

@@ -169,8 +169,8 @@ func (r *doubtRunner) deleteLane(m *machine) {
 	}
 	r.counters["deleted_lanes"]++
 	r.relays, r.catalog = r.relays[:last], r.catalog.Clone()
+	r.catalog.Stores[0].EditLanes(slices.Clone(r.catalog.Stores[0].Lanes[:last]), r.catalog.Revision)
 	r.catalog.Revision++
-	r.catalog.Stores[0].Lanes = slices.Clone(r.catalog.Stores[0].Lanes[:last])
 	for _, other := range r.machines {
 		if other.gateway != nil {
 			requireNoError(other.gateway.SetCatalog(r.catalog))

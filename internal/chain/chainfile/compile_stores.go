@@ -26,6 +26,10 @@ func (c *compiler) compileStores() {
 		if !isRenamed[entry.Region] {
 			formerRegions = c.listFormerRegions(store, c.index.Regions[entry.Region])
 		}
+		lanes := compileLanes(entry.Lanes)
+		if store.ID != "" { // A new store has had no gateway.
+			store.EditLanes(lanes, catalog.Revision)
+		}
 		*store = chain.Store{
 			Named: chain.Named{
 				ID:   entry.ID,
@@ -46,7 +50,8 @@ func (c *compiler) compileStores() {
 			HasUnsyncedLoss: store.HasUnsyncedLoss,
 			Retirement:      chain.Retirement{Revision: store.Retirement.Revision}, // A listed store is not purged.
 			TillsRetry:      *cmp.Or(entry.TillsRetry, &c.file.TillsRetry),
-			Lanes:           compileLanes(entry.Lanes),
+			Lanes:           lanes,
+			LaneEdits:       store.LaneEdits,
 		}
 		isListed[code] = true
 	}

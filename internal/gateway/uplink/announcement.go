@@ -55,6 +55,7 @@ func (p *Protocol) announceDelta(delta *wire.Delta) (isReplaced bool, err error)
 		// An aggregator refuses an outdated revision because of its cells. This version has no new one.
 		revision := delta.Summary.ChainRevision
 		delta.Summary, delta.Blocks = proto.CloneOf(cmp.Or(p.exposed, &wire.Summary{})), nil
+		delta.Summary.LaneRevision = cmp.Or(delta.Summary.LaneRevision, delta.Summary.ChainRevision)
 		delta.Summary.AnnouncedThrough, delta.Summary.ChainRevision = through, revision
 		delta.Summary.BaseVersions = crdt.ListBaseVersions(p.exposed)
 		delta.Summary.Version, err = source.ReserveVersion(delta.Summary.Digest)
