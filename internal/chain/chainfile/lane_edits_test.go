@@ -22,7 +22,8 @@ func TestLaneEditsGiveTheLanesOfEachEarlierRevision(t *testing.T) {
 		}
 		for range 2 { // The second changes nothing.
 			var err error
-			if catalog, err = Compile(file, catalog); err != nil || catalog.Revision != uint64(index+1) {
+			catalog, err = Compile(file, catalog)
+			if err != nil || catalog.Revision != uint64(index+1) {
 				t.Fatalf("edit %d gives the catalog %+v and the error %v", index, catalog, err)
 			}
 		}
