@@ -16,6 +16,7 @@ import (
 type Percentiles struct {
 	Count int     `json:"count"`
 	P50   float64 `json:"p50"`
+	P90   float64 `json:"p90"`
 	P99   float64 `json:"p99"`
 	Max   float64 `json:"max"`
 }
@@ -27,7 +28,7 @@ func Summarize[Value ~int64 | ~uint64](values []Value, convert func(Value) float
 	}
 	sorted := slices.Sorted(slices.Values(values))
 	getPercentile := func(percent int) float64 { return convert(sorted[(len(sorted)*percent+99)/100-1]) }
-	return Percentiles{len(sorted), getPercentile(50), getPercentile(99), getPercentile(100)}
+	return Percentiles{len(sorted), getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100)}
 }
 
 // ToMilliseconds rounds to 2 decimals.

@@ -96,6 +96,7 @@ type LocalReport struct {
 type Latencies struct {
 	Count int     `json:"count"`
 	P50Ms float64 `json:"p50_ms"`
+	P90Ms float64 `json:"p90_ms"`
 	P99Ms float64 `json:"p99_ms"`
 	MaxMs float64 `json:"max_ms"`
 }
@@ -103,7 +104,7 @@ type Latencies struct {
 // SummarizeLatencies returns the summary of durations, which is zero if there are none.
 func SummarizeLatencies(durations []time.Duration) Latencies {
 	summary := measure.Summarize(durations, toMilliseconds)
-	return Latencies{Count: summary.Count, P50Ms: summary.P50, P99Ms: summary.P99, MaxMs: summary.Max}
+	return Latencies{summary.Count, summary.P50, summary.P90, summary.P99, summary.Max}
 }
 
 func summarizeSamples(samples []sample, isSelected func(sample) bool) Latencies {
