@@ -274,7 +274,7 @@ func (s *gatewaySession) sendHelloResponse() error {
 	s.startHelloConfirmation(active)
 	helloResponse := wrapHelloResponse(&wire.HelloResponse{
 		UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.identity.ID), ProtocolVersion: wire.ProtocolVersion,
-		ReplicaIds: active.listUnsignedReplicas(s.store),
+		ReplicaIds: active.listUnsignedReplicas(s.store), IsCatalogFollowing: s.lacksCatalog(active),
 	})
 	helloResponse.GetHelloResponse().LogMark = s.node.logMarks.exchangeMark(s.store, s.hello.Load().GetLogMark())
 	helloResponse.NextMessageMs = uint32(s.node.getReplyDelay().Milliseconds())

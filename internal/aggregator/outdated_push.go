@@ -1,7 +1,7 @@
 package aggregator
 
-// A gateway that reconnects pushes before it has read the catalog. Only its next version says which days it has booked
-// under outdated categories or an outdated calendar, so no earlier one may become visible.
+// A gateway that reconnects can push before it has read the catalog. Only its next version says which days it has
+// booked under outdated categories or an outdated calendar, so no earlier one may become visible.
 
 import (
 	"fmt"

@@ -31,6 +31,7 @@ type adoption struct {
 func (e *engine) adoptCells(a adoption) error {
 	previous, deleted := e.state.Recovery, e.state.Deleted
 	e.buffer, e.state.Recorded, e.state.Magnitude = privacy.NewBuffer(e.catalog, e.store.Code), e.cells.GetTotals(), 0
+	e.state.Unsent = nil // Adopted cells may have left.
 	e.buffer.AddPostedLate(a.base.PostedLate)
 	e.adoptCaveats(a.base)
 	e.adoptLongerWindow(a.base)

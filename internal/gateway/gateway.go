@@ -55,6 +55,8 @@ type session struct {
 	store   *chain.Store
 
 	ackedVersion uint64
+	// exposedVersion is the last version that this process has read for a send, or has found at the aggregators.
+	exposedVersion uint64
 	// published is the last durable summary, even without an engine. It is nil until the first recovery has finished.
 	published *wire.Summary
 	// committedLogEnd is the end of the log as of the last commit or recovery.

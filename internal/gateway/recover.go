@@ -242,7 +242,7 @@ func (e *engine) loadCheckpoint(saved *checkpoint) (err error) {
 	if e.state.Privacy != nil {
 		e.buffer.DiscardLaxerWeeklyRows(*e.state.Privacy)
 	}
-	return nil
+	return e.loadUnsentReleases()
 }
 
 // indexRecord is the first pass over the log: it indexes ids, and applies the other records after the checkpoint.

@@ -253,11 +253,9 @@ func (e *engine) applyCorrections(corrections balance.Corrections) {
 			e.addToReserve(day)
 		}
 		values.Add(&refunds)
-		e.buffer.AddCorrection(day, values, amounts.Paid)
+		e.addCorrection(foldCorrection{day, values, amounts.Paid})
 		moved := amounts.Refunds.Subtract(amounts.Paid).ToRefunds()
-		e.buffer.AddCorrection(e.findBookingDay(day), moved, basket.Amount{})
-		e.state.Recorded.Add(&values)
-		e.state.Recorded.Add(&moved)
+		e.addCorrection(foldCorrection{Day: e.findBookingDay(day), Values: moved})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/cellstore"
 	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -58,7 +59,8 @@ func (e *engine) readRunTime() clockReading {
 func (e *engine) runRelease(options privacy.RunOptions) error {
 	reading := e.readRunTime()
 	options.Now = reading.now
-	e.applyLaneEdits() // A start can bring another catalog.
+	e.state.Unsent = e.getUnsentReleases() // No checkpoint may keep releases whose input this run does not record.
+	e.applyLaneEdits()                     // A start can bring another catalog.
 	e.refreshWindowState()
 	e.reconcileBalance(options)
 	through, err := e.foldPending(options)
@@ -120,7 +122,12 @@ func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 	var released privacy.Release
 	var hasChanged bool
 	version := e.getNextVersion()
+	unsent, isFirst := e.planUnsentReleases(options)
 	err := e.runUnlocked(&options, func() (err error) {
+		var snapshot []byte
+		if isFirst {
+			snapshot = e.buffer.AppendSnapshot(unsent.encodeHeader())
+		}
 		released, err = e.buffer.Run(options, foldableCells{e.cells})
 		if err != nil {
 			return err
@@ -129,13 +136,17 @@ func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 		if err := e.catalog.GetCellRules().Validate(released.Cells); err != nil {
 			return err
 		}
-		hasChanged, err = e.cells.Apply(released.Cells, version)
-		return err
+		hasChanged, err = e.cells.ApplyWithUndo(released.Cells, version, unsent.Cells)
+		if err != nil || !hasChanged || !isFirst {
+			return err
+		}
+		return vfs.WriteChecksummed(e.directory, unsentName, unsentFormat, snapshot)
 	})
 	if err != nil {
 		return time.Time{}, err
 	}
 	if hasChanged {
+		e.state.Unsent, unsent.Privacy = unsent, unsent.Privacy.MergeLaxest(e.catalog.Privacy)
 		e.builder.recordedThrough = max(e.builder.recordedThrough, e.coarsenLatestTime())
 	}
 	e.needsCheckpoint = e.needsCheckpoint || len(released.Cells) > 0 || options.ClosesEarly() || released.HasReducedSales

@@ -46,6 +46,9 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 	e.evictRejections(windowStart)
 	start := e.state.Log.Start
 	for _, end := range e.log.ListSegmentStarts() {
+		if unsent := e.getUnsentReleases(); unsent != nil && end > unsent.LogStart {
+			break
+		}
 		positions := txlog.Range{Start: e.state.Log.Start, End: end}
 		// The dates of lost transactions are unknown, so a segment that ends with them is deleted with the next one.
 		if end <= positions.Start || e.log.IsLost(end-1) {

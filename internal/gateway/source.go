@@ -23,7 +23,8 @@ func (g *Gateway) GetSummary() *wire.Summary {
 	return proto.CloneOf(g.published)
 }
 
-// ReadDelta implements crdt.Source. Each cell keeps its version, so a patch is exact from any version.
+// ReadDelta implements crdt.Source. Each cell keeps its version, so a patch is exact from any version. Every cell
+// counts as sent from then on.
 func (g *Gateway) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error) {
 	delta := &wire.Delta{}
 	if manifest == nil {
@@ -31,6 +32,10 @@ func (g *Gateway) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.
 	}
 	var readError error // Only damage needs a recovery.
 	_, err := g.updateState(func(e *engine) error {
+		if e.needsRefold() {
+			return e.refoldUnsentReleases()
+		}
+		e.markReleasesSent()
 		delta.Summary = proto.CloneOf(e.summary)
 		return e.runUnlocked(nil, func() error {
 			delta.Blocks, readError = e.cells.ReadBlocks(delta.Summary.Version, fromVersion, manifest)
@@ -40,7 +45,9 @@ func (g *Gateway) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.
 			return nil
 		})
 	})
-	if delta.Summary == nil {
+	if delta.Summary == nil && err == nil { // The refold is now a durable version.
+		return g.ReadDelta(fromVersion, manifest)
+	} else if delta.Summary == nil {
 		return nil, err
 	}
 	return delta, readError // The version is durable even if a later write has failed.
@@ -92,7 +99,11 @@ func (g *Gateway) HasVersion(version, digest uint64) bool {
 	index := slices.IndexFunc(history, func(entry versionDigest) bool {
 		return version <= entry.Last || entry.Last == 0
 	})
-	return index >= 0 && history[index].First <= version && history[index].Digest == digest
+	isOwn := index >= 0 && history[index].First <= version && history[index].Digest == digest
+	if isOwn { // The original of a copied disk may have sent it.
+		g.exposedVersion = max(g.exposedVersion, version)
+	}
+	return isOwn
 }
 
 // ReserveVersion implements uplink.PartialSource.

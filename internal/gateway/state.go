@@ -45,6 +45,8 @@ type checkpointState struct {
 	Quarantine *quarantine     `json:"quarantine,omitempty"`
 	// Privacy has the settings under which the buffer was saved. A start can bring stricter ones.
 	Privacy *chain.Privacy `json:"privacy,omitempty"`
+	// Unsent is valid only as far as getUnsentReleases returns it.
+	Unsent *unsentReleases `json:"unsent,omitempty"`
 	// CalendarDigest is that of the last calendar and time zone rules against which the log was checked.
 	CalendarDigest uint64    `json:"calendar_digest,omitempty"`
 	Lanes          laneState `json:"lanes,omitzero"`

@@ -644,6 +644,8 @@ type HelloResponse struct {
 	StoreUpdate []byte `protobuf:"bytes,5,opt,name=store_update,json=storeUpdate,proto3" json:"store_update,omitempty"`
 	// With unix_time: the aggregators that hold the store's shard, if the signed placement lists others.
 	ReplicaIds []string `protobuf:"bytes,6,rep,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	// With unix_time: the next hello_response carries a newer catalog.
+	IsCatalogFollowing bool `protobuf:"varint,7,opt,name=is_catalog_following,json=isCatalogFollowing,proto3" json:"is_catalog_following,omitempty"`
 	// In the reply to a hello without log_mark: the store's last one that this aggregator process has received.
 	LogMark []byte `protobuf:"bytes,14,opt,name=log_mark,json=logMark,proto3" json:"log_mark,omitempty"`
 	// With unix_time. Absent from version 1.
@@ -722,6 +724,13 @@ func (x *HelloResponse) GetReplicaIds() []string {
 		return x.ReplicaIds
 	}
 	return nil
+}
+
+func (x *HelloResponse) GetIsCatalogFollowing() bool {
+	if x != nil {
+		return x.IsCatalogFollowing
+	}
+	return false
 }
 
 func (x *HelloResponse) GetLogMark() []byte {
@@ -1027,7 +1036,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x0fnext_message_ms\x18\x16 \x01(\rR\rnextMessageMs\x121\n" +
 	"\bconflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\bconflictB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\v\"\xa4\x02\n" +
+	"\x10\v\"\xd6\x02\n" +
 	"\rHelloResponse\x12\x1b\n" +
 	"\tunix_time\x18\x01 \x01(\x03R\bunixTime\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12-\n" +
@@ -1035,7 +1044,8 @@ const file_sync_proto_rawDesc = "" +
 	"\rcommon_update\x18\x04 \x01(\fR\fcommonUpdate\x12!\n" +
 	"\fstore_update\x18\x05 \x01(\fR\vstoreUpdate\x12\x1f\n" +
 	"\vreplica_ids\x18\x06 \x03(\tR\n" +
-	"replicaIds\x12\x19\n" +
+	"replicaIds\x120\n" +
+	"\x14is_catalog_following\x18\a \x01(\bR\x12isCatalogFollowing\x12\x19\n" +
 	"\blog_mark\x18\x0e \x01(\fR\alogMark\x12)\n" +
 	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"a\n" +
 	"\x0fHandBackRequest\x12\x1f\n" +

@@ -13,7 +13,7 @@ Nothing here was timed.
 | Backups of both tiers hide sales, since every witness is rolled back. | The gateway sees that the aggregators have lost data, and knows that it has restarted. Both together are never ordinary. The old rule flagged only a restart that missed a release, so a heuristic removed a doubt. | Fixed: any restart counts. |
 | A fenced gateway cannot report one late sale, since that would time it. | Its report has no amount, and already times a day's first transaction. A fenced gateway is about to be stopped, so the sale was missing from an exact day for good. | Fixed: it reports the day at once. |
 | A repeated row of amount 0 must count, or two free bags would be refused. | A row that a subtotal hides is the same case, and is rejected unless the mapping has `writes_equal_rows`. | Fixed by that rule. |
-| An offline store must send cells under its old threshold, since two folds of an hour can differ by one basket. | Merging cells is no second fold. A sum of released cells discloses nothing new, so unacked ones could be merged until they meet the new threshold. | Still a bug. It loses no sale, and no cell is under the threshold of its time. |
+| An offline store must send cells under its old threshold, since two folds of an hour can differ by one basket. | Merging cells is no second fold. A sum of released cells discloses nothing new, so unacked ones could be merged until they meet the new threshold. | Fixed, though [not by merging](refolding-unsent-releases.md). |
 
 A third reader (a model) refuted one more argument, and found one fix incomplete:
 

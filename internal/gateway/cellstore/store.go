@@ -194,30 +194,35 @@ func countCell(c *cell.Cell) int {
 // Apply sets cells, which are absolute and strictly ascending, at version. An empty cell retracts.
 // It reports whether any value changed.
 func (s *Store) Apply(cells []cell.Cell, version uint64) (hasChanged bool, err error) {
+	return s.ApplyWithUndo(cells, version, nil)
+}
+
+// ApplyWithUndo is Apply, and adds its changes to undo unless that is nil.
+func (s *Store) ApplyWithUndo(cells []cell.Cell, version uint64, undo UndoLog) (hasChanged bool, err error) {
 	for len(cells) > 0 {
 		day := cells[0].Day
 		current, err := s.readEntries(day)
 		if err != nil {
 			return false, err
 		}
-		var changes []entry
+		var changes, replaced []entry
 		cellCount := 0
 		for index := range current {
 			cellCount += countCell(&current[index].Cell)
 		}
 		var digestChange uint64
 		for ; len(cells) > 0 && cells[0].Day == day; cells = cells[1:] {
-			next, previous := cells[0], cell.Cell{Key: cells[0].Key}
+			next, previous := cells[0], entry{Cell: cell.Cell{Key: cells[0].Key}}
 			for ; len(current) > 0 && current[0].Pack() <= next.Pack(); current = current[1:] {
 				if current[0].Key == next.Key {
-					previous = current[0].Cell
+					previous = current[0]
 				}
 			}
-			if previous == next {
+			if previous.Cell == next {
 				continue
 			}
-			changes = append(changes, entry{next, version})
-			cellCount += countCell(&next) - countCell(&previous)
+			changes, replaced = append(changes, entry{next, version}), append(replaced, previous)
+			cellCount += countCell(&next) - countCell(&previous.Cell)
 			digestChange += next.Hash() - previous.Hash()
 			if next.View == cell.ViewPartition {
 				for measure := range s.totals {
@@ -232,6 +237,9 @@ func (s *Store) Apply(cells []cell.Cell, version uint64) (hasChanged bool, err e
 			continue
 		}
 		index, found := s.findDay(day)
+		if err := undo.recordEntries(day, !found, replaced); err != nil {
+			return false, err
+		}
 		if !found {
 			s.days = slices.Insert(s.days, index, crdt.DayInfo{Day: day})
 		}

@@ -12,6 +12,17 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
+// RefoldingSource is a crdt.Source that applies its privacy settings to each cell that ReadDelta has not yet returned.
+type RefoldingSource interface {
+	HasUnsentReleases() bool
+}
+
+// mustAwaitCatalog reports whether a push could send cells that a catalog which the gateway has yet to read forbids.
+func (c *connection) mustAwaitCatalog() bool {
+	source, canRefold := c.config.Source.(RefoldingSource)
+	return canRefold && (!c.hasHelloResponse || c.isCatalogFollowing) && source.HasUnsentReleases()
+}
+
 // describeCatalog sets the fields of hello that identify the gateway's catalog.
 func (c *Client) describeCatalog(hello *wire.GatewayMessage) {
 	if c.config.Snapshot != nil {

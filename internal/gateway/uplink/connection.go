@@ -39,6 +39,8 @@ type connection struct {
 
 	helloSentAt                               time.Time
 	isAwaitingHelloResponse, hasHelloResponse bool
+	// isCatalogFollowing means that the last hello response has announced a catalog.
+	isCatalogFollowing bool
 	// sentInfo is the last GatewayInfo that this connection carried.
 	sentInfo *wire.GatewayInfo
 	// heldUpload is what the last hello response said that the aggregator has of an upload.

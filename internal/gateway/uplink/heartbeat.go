@@ -50,6 +50,7 @@ func (c *connection) handleHelloResponse(helloResponse *wire.HelloResponse, repl
 	if err := c.installCatalog(helloResponse); err != nil {
 		return fmt.Errorf("install the aggregator's catalog: %w", err)
 	}
+	c.isCatalogFollowing = helloResponse.IsCatalogFollowing
 	if helloResponse.UnixTime == 0 {
 		return nil
 	}

@@ -74,6 +74,9 @@ func (c *connection) advanceRequest() error {
 		return nil
 	}
 	if c.request == nil {
+		if c.mustAwaitCatalog() {
+			return nil
+		}
 		message, err := c.protocol.PollRequest()
 		if message == nil {
 			return err
