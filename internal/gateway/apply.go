@@ -50,7 +50,7 @@ func (e *engine) applyRecord(r *link.Record) error {
 func (e *engine) addToFold(r, sale *link.Record) {
 	counted := r.Transaction
 	counted.IsTotalOnly = e.state.Recovery.mustLeaveInDayTotal(r) || e.cells.IsExpired(r.Day)
-	counted.Shopper = e.shoppers.selectCounted(r.Shopper, e.catalog.Privacy.DistinctAnonymous)
+	counted.Shopper = e.shoppers.selectCounted(r.Shopper)
 	switch {
 	case r.Kind == link.KindSale:
 		e.buffer.AddSale(&counted)

@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 )
 
 // lateBuyers has, by ended day, up to k of the buyers whose sales have arrived since the last run.
@@ -15,11 +16,7 @@ type lateBuyers map[cell.Day]map[basket.Shopper]bool
 
 // resolveBuyer returns the identity with which sale counts toward k, or basket.Anonymous.
 func (e *engine) resolveBuyer(sale *link.Record) basket.Shopper {
-	shopper := e.shoppers.selectCounted(sale.Shopper, e.catalog.Privacy.DistinctAnonymous)
-	if shopper == basket.Anonymous && e.catalog.Privacy.DistinctAnonymous {
-		return basket.Shopper(^sale.Sequence)
-	}
-	return shopper
+	return privacy.ResolveShopper(e.catalog.Privacy, e.shoppers.selectCounted(sale.Shopper), sale.Sequence)
 }
 
 // countLateBuyer adds the shopper of r if r is a sale of an ended day.

@@ -16,6 +16,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/txlog"
 	"github.com/storesum/storesum/internal/vfs"
 )
@@ -118,16 +119,12 @@ func (h *shopperHasher) hashCanonical(canonical string) basket.Shopper {
 	return h.computeHash(h.mac, canonical)&^keyTagMask | h.keyTag
 }
 
-// selectCounted returns the identity under which the fold counts shopper. An unknown one does not count, unless each
-// anonymous basket does; then all unknown ones count as one.
-func (h *shopperHasher) selectCounted(shopper basket.Shopper, isAnonymousDistinct bool) basket.Shopper {
-	switch {
-	case shopper == basket.Anonymous || h.isCurrent(shopper) || h.previousHashes[shopper] || h.countsAnyHash:
+// selectCounted returns the identity under which the fold counts shopper.
+func (h *shopperHasher) selectCounted(shopper basket.Shopper) basket.Shopper {
+	if shopper == basket.Anonymous || h.isCurrent(shopper) || h.previousHashes[shopper] || h.countsAnyHash {
 		return shopper
-	case isAnonymousDistinct:
-		return unknownShopper
 	}
-	return basket.Anonymous
+	return privacy.UnknownShopper
 }
 
 // hasSameContent reports whether transaction repeats existing. Their shoppers are compared unless one has a hash that
@@ -208,7 +205,7 @@ func (e *engine) refreshPreviousHashes() {
 	}
 	held := e.buffer.ListShoppers()
 	maps.DeleteFunc(held, func(shopper basket.Shopper, _ bool) bool {
-		return shopper <= unknownShopper || e.shoppers.isCurrent(shopper)
+		return shopper <= unknownShopper || shopper == privacy.UnknownShopper || e.shoppers.isCurrent(shopper)
 	})
 	e.shoppers.previousHashes = held
 	if len(held) == 0 {

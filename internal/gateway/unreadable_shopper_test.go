@@ -5,13 +5,9 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestPendingBasketWithAnUnreadableShopperIDDoesNotCountUnderIgnore(t *testing.T) {
-	if knownbug.ExpectFailure(t, `9 identified shoppers have an hourly cell`) {
-		return
-	}
 	sales := newMilkSales("a", 10, 9*time.Hour, "loyalty-%d")
 	sales[0].Shopper = "1.23457E+15" // A spreadsheet has rounded it.
 	requireHourlyCell(t, defaultPrivacy, sales, false)
@@ -28,5 +24,17 @@ func TestPendingBasketWithAnUnreadableShopperIDDoesNotCountUnderIgnore(t *testin
 	s.settle()
 	if s.hasHourlyCell(0) {
 		t.Error("9 identified shoppers have an hourly cell under min_shoppers=10")
+	}
+}
+
+func TestPendingBasketsWithUnreadableShopperIDsCountOnceUnderDistinct(t *testing.T) {
+	s := newTestStore(t)
+	sales := newMilkSales("a", 10, 9*time.Hour, "1.2345%dE+15")
+	s.send(sales...)
+	s.setPrivacy(chain.Privacy{MinShoppers: 10, DistinctAnonymous: true})
+	s.advanceTo(oneDay)
+	s.settle()
+	if s.hasHourlyCell(0) {
+		t.Error("10 baskets that may be one person's have an hourly cell")
 	}
 }

@@ -253,11 +253,19 @@ func (b *Buffer) iterateEntries(yield func(*entry) bool) {
 	}
 }
 
-// resolveShopper returns the identity that counts toward k, or basket.Anonymous. A collision between a hash and
-// a complemented sequence can only lower a count. Rows and sums keep that identity, so it ends with its setting.
+// UnknownShopper stands for every shopper who may also appear under another identity. It counts as one shopper while
+// each anonymous basket does, and otherwise as none.
+const UnknownShopper = ^basket.Shopper(0)
+
 func (b *Buffer) resolveShopper(shopper basket.Shopper, sequence uint64) basket.Shopper {
+	return ResolveShopper(b.catalog.Privacy, shopper, sequence)
+}
+
+// ResolveShopper returns the identity that counts toward k, or basket.Anonymous. A collision between a hash and
+// a complemented sequence can only lower a count. Rows and sums keep that identity, so it ends with its setting.
+func ResolveShopper(settings chain.Privacy, shopper basket.Shopper, sequence uint64) basket.Shopper {
 	const maxSequence = 1 << 36
-	switch isDistinct := b.catalog.Privacy.DistinctAnonymous; {
+	switch isDistinct := settings.DistinctAnonymous; {
 	case isDistinct && shopper == basket.Anonymous && sequence != 0:
 		return basket.Shopper(^sequence)
 	case !isDistinct && ^shopper <= maxSequence:
