@@ -124,6 +124,9 @@ func (s *Sender) sendBatch(ctx context.Context, c *connection) (report Report, i
 	// The claim's time is read before the entries, so each line that was confirmed until then is among them.
 	s.mutex.Lock()
 	startTime := s.outbox.GetTime()
+	if s.readLimit != nil {
+		startTime = getEarlier(startTime, *s.readLimit)
+	}
 	round, signOffTime, signOffSequence := s.requestedRound, s.signOffTime, s.signOffSequence
 	through, pending, mayClaim, copyCount := s.getClaimEnd(), s.pending, true, s.config.CopyCount
 	s.mutex.Unlock()

@@ -74,7 +74,9 @@ type Sender struct {
 	deliveredThrough, drainedAt time.Time
 	// claimLimit is nil unless SetClaimLimit was called.
 	claimLimit *time.Time
-	pending    []lane.Span
+	// readLimit is nil unless SetReadLimit was called.
+	readLimit *time.Time
+	pending   []lane.Span
 }
 
 // NewSender returns a Sender that does nothing until Run.
@@ -154,7 +156,8 @@ func (s *Sender) GetDeliveredThrough() time.Time {
 	return s.deliveredThrough
 }
 
-// GetDrainedAt returns when a gateway last saved a claim. Unlike GetDeliveredThrough, it ignores SetClaimLimit.
+// GetDrainedAt returns when a gateway last saved a claim, or the limit of SetReadLimit then. Unlike
+// GetDeliveredThrough, it ignores SetClaimLimit.
 func (s *Sender) GetDrainedAt() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -182,6 +185,18 @@ func (s *Sender) SetClaimLimit(limit time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.claimLimit = &limit
+}
+
+// SetReadLimit limits GetDrainedAt, because the lane has input from limit on that is not read yet. It returns the
+// previous limit.
+func (s *Sender) SetReadLimit(limit time.Time) (previous time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.readLimit != nil {
+		previous = *s.readLimit
+	}
+	s.readLimit = &limit
+	return previous
 }
 
 // SetPending replaces lane.Header.Pending of later batches, and sends one at once if that is a change.

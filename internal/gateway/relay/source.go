@@ -40,6 +40,13 @@ func (r *Relay) SetSourceStatus(through time.Time, pending []lane.Span, problem 
 	}
 }
 
+// SetReadThrough limits the time in GetRemoteStatus.
+func (r *Relay) SetReadThrough(through time.Time) {
+	if previous := r.sender.SetReadLimit(through); !through.Truncate(time.Minute).Equal(previous.Truncate(time.Minute)) {
+		r.sender.Wake()
+	}
+}
+
 // GetAnnotations returns the outbox's annotations.
 func (r *Relay) GetAnnotations() map[string][]byte { return r.outbox.GetAnnotations() }
 

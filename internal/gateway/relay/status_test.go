@@ -17,3 +17,14 @@ func TestRemoteStatusDoesNotFollowAnUnfinishedReceipt(t *testing.T) {
 		}
 	})
 }
+
+func TestRemoteStatusWaitsForUnreadFiles(t *testing.T) {
+	runClaimStore(t, 1, false, func(s *claimStore) {
+		relay, readThrough := s.machines[0].relay.Load(), time.Now().Truncate(time.Minute)
+		relay.SetReadThrough(readThrough)
+		time.Sleep(5 * time.Minute)
+		if remote := relay.GetRemoteStatus().DeliveredThrough; !remote.Equal(readThrough) {
+			t.Errorf("delivered_through is %s, expected %s", remote, readThrough)
+		}
+	})
+}

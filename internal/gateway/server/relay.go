@@ -14,11 +14,13 @@ import (
 type relayServer struct {
 	node      *relay.Relay
 	admission *admission
+	// localSuffix is empty if the bundle has none.
+	localSuffix string
 }
 
 // NewRelayHandler returns the handler of a relay, which serves the tills' endpoints under the gateway's limits.
 func NewRelayHandler(node *relay.Relay, posToken, adminToken, localSuffix, peerToken string) http.Handler {
-	s := relayServer{node, newAdmission()}
+	s := relayServer{node, newAdmission(), localSuffix}
 	admin, till := httpapi.Token{Name: "admin", Value: adminToken}, httpapi.Token{Name: "POS", Value: posToken}
 	local := httpapi.Token{Name: "admin", Value: adminToken + localSuffix}
 	registry := prometheus.NewRegistry()
@@ -73,7 +75,7 @@ func (s relayServer) postPush(writer http.ResponseWriter, request *http.Request)
 }
 
 func (s relayServer) getStatus(_ http.ResponseWriter, request *http.Request) (any, error) {
-	if hasLocalOrigin(request) { // A program on this machine may wait for its files, with either token.
+	if s.localSuffix != "" && isLocalCaller(request, s.localSuffix) {
 		return s.node.GetStatus(), nil
 	}
 	return s.node.GetRemoteStatus(), nil

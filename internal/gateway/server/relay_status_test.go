@@ -13,7 +13,6 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/gateway/relay"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
 	"github.com/storesum/storesum/internal/vfs/memfs"
@@ -29,7 +28,7 @@ func (claimSink) Call(_ context.Context, _, path string, _, response any) error 
 }
 
 // requireStatusIgnoresReceipt polls a relay from remoteAddress before and after a watched receipt begins.
-func requireStatusIgnoresReceipt(t *testing.T, remoteAddress string) {
+func requireStatusIgnoresReceipt(t *testing.T, remoteAddress, localSuffix string) {
 	synctest.Test(t, func(t *testing.T) {
 		node, err := relay.Open(relay.Config{
 			Outbox: outbox.Config{Directory: memfs.New(nil), Key: make([]byte, outbox.MinKeyBytes)}, Lane: "a",
@@ -39,7 +38,7 @@ func requireStatusIgnoresReceipt(t *testing.T, remoteAddress string) {
 			t.Fatal(err)
 		}
 		go func() { _ = node.Run(t.Context()) }() // A failure shows in the status.
-		handler := NewRelayHandler(node, "pos", "admin", ".local-1", "peer")
+		handler := NewRelayHandler(node, "pos", "admin", localSuffix, "peer")
 		readDeliveredThrough := func() time.Time {
 			time.Sleep(5 * time.Minute)
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/status", nil)
@@ -61,12 +60,10 @@ func requireStatusIgnoresReceipt(t *testing.T, remoteAddress string) {
 }
 
 func TestRemoteCallerCannotTimeAWatchedReceipt(t *testing.T) {
-	requireStatusIgnoresReceipt(t, "192.0.2.1:1234")
+	requireStatusIgnoresReceipt(t, "192.0.2.1:1234", ".local-1")
 }
 
 func TestCallerBehindATCPProxyCannotTimeAWatchedReceipt(t *testing.T) {
-	if knownbug.ExpectFailure(t, "delivered_through fell") {
-		return
-	}
-	requireStatusIgnoresReceipt(t, "127.0.0.1:1234")
+	requireStatusIgnoresReceipt(t, "127.0.0.1:1234", ".local-1")
+	requireStatusIgnoresReceipt(t, "127.0.0.1:1234", "")
 }

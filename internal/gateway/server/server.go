@@ -138,8 +138,10 @@ func (s *server) guardCells(next route) route {
 
 // isLocal reports whether an authorized caller is on the store's machine. The central operator has the admin and POS
 // tokens too, so they must not reveal a basket, even through a TCP proxy, which connects like a local program.
-func (s *server) isLocal(request *http.Request) bool {
-	return strings.HasSuffix(httpapi.GetBearerToken(request), s.LocalSuffix) && hasLocalOrigin(request)
+func (s *server) isLocal(request *http.Request) bool { return isLocalCaller(request, s.LocalSuffix) }
+
+func isLocalCaller(request *http.Request, localSuffix string) bool {
+	return strings.HasSuffix(httpapi.GetBearerToken(request), localSuffix) && hasLocalOrigin(request)
 }
 
 // lacksLocalSuffix reports whether only its token makes the caller remote. It is then a local program with the

@@ -58,6 +58,9 @@ func (w *Watcher) publishStatus(through time.Time, problem error) error {
 			current.pending = append(current.pending, span)
 		}
 	}
+	if !slices.ContainsFunc(w.listInOrder(), (*watchedFile).isAwaited) {
+		w.sink.SetReadThrough(through)
+	}
 	// Remote callers see the claim, so it must not time a receipt.
 	if hour := unsaved.First.Truncate(time.Hour); !unsaved.isEmpty() && hour.Before(through) {
 		through = hour

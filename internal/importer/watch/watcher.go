@@ -34,6 +34,8 @@ type Sink interface {
 	SaveLines(lines [][]byte) error
 	// SetSourceStatus limits the lane's claims to through, and retracts those of pending. problem may be nil.
 	SetSourceStatus(through time.Time, pending []lane.Span, problem error)
+	// SetReadThrough says that each receipt which the files had finished at through is saved.
+	SetReadThrough(through time.Time)
 	GetAnnotations() map[string][]byte
 	StageAnnotation(name string, value []byte)
 }

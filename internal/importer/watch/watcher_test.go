@@ -48,6 +48,7 @@ type fixture struct {
 	directory, stateDirectory string
 	stop                      func()
 	clockLead                 atomic.Int64
+	readThrough               atomic.Pointer[time.Time]
 	idleTimeout               time.Duration
 	stepBytes                 int64
 	openLimit                 int
@@ -102,6 +103,8 @@ func (f *fixture) SetSourceStatus(through time.Time, pending []lane.Span, _ erro
 	defer f.mutex.Unlock()
 	f.through, f.pending = through, pending
 }
+
+func (f *fixture) SetReadThrough(through time.Time) { f.readThrough.Store(&through) }
 
 var errCrashed = errors.New("the relay has crashed")
 
