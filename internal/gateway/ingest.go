@@ -201,6 +201,9 @@ func (e *engine) ingestLine(
 	line *pos.Line, prepared preparedLine, idSuffix string, hasDerivedID bool, added *link.Record, arrived *arrival,
 ) (*link.Record, error) {
 	line.CheckCurrency(e.catalog.Currency)
+	if err := e.markSplitReceipt(line); err != nil {
+		return nil, err
+	}
 	originalID, originalErr := e.findMeantOriginal(&line.Transaction, cmp.Or(line.Time, arrived.getVerdictClock().now))
 	arrived.originalID = originalID
 	if originalErr != nil && !isRejection(originalErr) {
@@ -238,7 +241,7 @@ func (e *engine) ingestLine(
 	if originalErr != nil {
 		return nil, originalErr
 	}
-	if err := e.checkLinks(added); err != nil {
+	if err := cmp.Or(e.checkVoidOfSplitReceipt(added, line), e.checkLinks(added)); err != nil {
 		return nil, err
 	}
 	if added.GetMagnitude() > e.getMagnitudeLimit() {

@@ -4,16 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
-	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
@@ -32,6 +28,12 @@ type JournalReceipt struct {
 	// Totals has the amounts of each transaction, and OriginalIDs the receipts that it voids or returns.
 	Totals      []receipt.PartTotal
 	OriginalIDs []string
+	// HalvableIDs has the receipts that it voids, if a receipt whose rows cross midnight gets two ids in its file.
+	HalvableIDs []string
+	// IsPredecessor is receipt.Entry.IsPredecessor.
+	IsPredecessor func(time.Time) bool
+	// MayBeRounded is set if a spreadsheet can have replaced the last digits of Number.
+	MayBeRounded bool
 	// RejectionCode is empty unless it is rejected. The rejection's message can quote a shopper id, and is left out.
 	RejectionCode string
 	// IsUndated is set if it has no readable time. Time is then that of the read.
@@ -206,9 +208,14 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 		added := JournalReceipt{ID: e.ID, Time: e.Time, Totals: e.ListTotals(), OriginalIDs: e.OriginalIDs}
 		for _, part := range e.Parts {
 			added.Lines = append(added.Lines, part.Encoded)
+			if part.Kind == mapping.KindVoid && e.Source.HasCalendarDates {
+				added.HalvableIDs = append(added.HalvableIDs, part.OriginalID)
+			}
 		}
 		if e.IsReceipt() {
 			added.Number, added.PossibleTimes = receipt.ParseID(e.ID).Number, e.ListPossibleTimes()
+			added.MayBeRounded = !e.Source.HasExactNumber && receipt.IsPossiblyRounded(added.Number)
+			added.IsPredecessor = e.IsPredecessor
 		}
 		addReceipt(added, e.FileLines)
 	}
@@ -284,7 +291,14 @@ func (j *Journal) advancePosition(p *parsedWindow, stepBytes int64) error {
 		return r.RejectionCode == "" && !mapping.IsWholeMinute(r.Time)
 	})
 	next.Evidence = p.listEvidence(j.Receipts, previous)
-	j.Receipts = slices.DeleteFunc(j.Receipts, func(r JournalReceipt) bool { return !p.isNewOrKept(r, previous.Unsaved) })
+	isLinked := map[string]bool{} // A void turns an earlier Voided transaction of POSLog into a finished one.
+	for _, r := range j.Receipts {
+		for index := 0; index < len(r.OriginalIDs) && next.Format == "poslog"; index++ {
+			isLinked[r.OriginalIDs[index]] = isLinked[r.OriginalIDs[index]] || p.isNewOrKept(r, previous.Unsaved)
+		}
+	}
+	j.Receipts = slices.DeleteFunc(j.Receipts,
+		func(r JournalReceipt) bool { return !p.isNewOrKept(r, previous.Unsaved) && !isLinked[r.ID] })
 	var unsaved []ByteRange
 	findLine := p.newLineFinder()
 	for _, r := range sortByPosition(j.Receipts) {
@@ -307,21 +321,4 @@ func (j *Journal) advancePosition(p *parsedWindow, stepBytes int64) error {
 			"map columns.lane, or import the file", 2*stepBytes)
 	}
 	return nil
-}
-
-// MarkDerivedID returns line, a JSON object of a JournalReceipt, with the statement that a mapping has derived its id.
-func MarkDerivedID(line []byte) []byte { return slices.Concat([]byte(`{"derived_id":true,`), line[1:]) }
-
-// EncodeGapLine returns an invalid transaction, which makes a gateway list the day of instant as a gap, and that of
-// OriginalID unless it is empty. Unlike a report, it stays in an outbox, so the gap survives a failover.
-func EncodeGapLine(cause, originalID string, instant time.Time) []byte {
-	transaction := client.Transaction{
-		ID:   receipt.FormatReportID(xxh3.HashStringSeed(cause+originalID, uint64(instant.Unix()))),
-		Type: client.TypeSale, Time: instant.UTC(), Lines: []client.Line{{AmountCents: 1 << 62}},
-	}
-	if originalID != "" {
-		transaction.Type, transaction.OriginalID = client.TypeVoid, originalID
-	}
-	line, _ := json.Marshal(transaction) // Only a year past 9999 fails.
-	return line
 }

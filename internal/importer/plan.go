@@ -96,20 +96,20 @@ func (i *Import) buildPlan(set *recordedSet, skipsIDCheck bool) (*importPlan, er
 // skipsIDCheck it rejects them, since the gateway can have such a receipt under either id.
 func (p *importPlan) markSplitReceipts(skipsIDCheck bool) {
 	splits := selectEntries(p.unsent, func(e *receipt.Entry) bool {
-		return e.IsReceipt() && e.RecordedPartCount == 0 && receipt.GetBaseID(e.ID) != "" && p.gatewayIDs[e.ID] == ""
+		return e.IsReceipt() && e.RecordedPartCount == 0 && mapping.GetBaseID(e.ID) != "" && p.gatewayIDs[e.ID] == ""
 	})
 	times := map[string]time.Time{}
 	for index := 0; index < len(p.unsent) && len(splits) > 0; index++ {
 		times[p.unsent[index].ID] = p.unsent[index].Time
 	}
 	for _, e := range splits {
-		base := p.recorded.byID[receipt.GetBaseID(e.ID)]
-		if times[receipt.GetBaseID(e.ID)].Equal(e.Time) || base != nil && base.time.Unix() == e.Time.Unix() {
+		base := p.recorded.byID[mapping.GetBaseID(e.ID)]
+		if times[mapping.GetBaseID(e.ID)].Equal(e.Time) || base != nil && base.time.Unix() == e.Time.Unix() {
 			p.gatewayIDs[e.ID] = e.ID + mapping.SplitMark
 		}
 		if skipsIDCheck && p.gatewayIDs[e.ID] != "" {
 			p.allRejections = append(p.allRejections, e.BuildRecord(receipt.CodeConflict, fmt.Sprintf(
-				"the receipt has the id and time of a part of %q; import it without --no-id-check", receipt.GetBaseID(e.ID))))
+				"the receipt has the id and time of a part of %q; import it without --no-id-check", mapping.GetBaseID(e.ID))))
 		}
 	}
 	p.unsent = slices.DeleteFunc(p.unsent, func(e *receipt.Entry) bool { return skipsIDCheck && p.gatewayIDs[e.ID] != "" })
@@ -196,12 +196,8 @@ func (p *importPlan) newHalfFinder() func(e *receipt.Entry) string {
 			if void.Kind != mapping.KindVoid || !e.Source.HasCalendarDates || getTime(void.OriginalID).IsZero() {
 				continue
 			}
-			key := receipt.ParseID(void.OriginalID)
-			day, hasDay := key.GetDay()
-			for _, otherDay := range [...]cell.Day{day - 1, day + 1} {
-				key.Date = otherDay.Time().Format(receipt.IDDateLayout)
-				id := key.FormatID()
-				if hasDay && !isVoided[id] && getTime(id).Sub(getTime(void.OriginalID)).Abs() <= csvfile.MaxInterruptedDuration {
+			for _, id := range receipt.ListHalfIDs(void.OriginalID) {
+				if !isVoided[id] && getTime(id).Sub(getTime(void.OriginalID)).Abs() <= csvfile.MaxInterruptedDuration {
 					return id
 				}
 			}

@@ -54,7 +54,7 @@ func joinParts(transactions []client.RecordedTransaction) (receipts []*recordedR
 	})
 	byID := make(map[string]*recordedReceipt, len(transactions))
 	for _, t := range transactions {
-		recorded := byID[receipt.GetBaseID(t.ID)]
+		recorded := byID[mapping.GetBaseID(t.ID)]
 		if recorded == nil || t.Type == client.TypeSale || // Only the first part is a sale.
 			t.ID != receipt.FormatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
 			recorded = &recordedReceipt{id: t.ID, time: t.Time, isLive: !t.HasDerivedID}

@@ -15,7 +15,7 @@ import (
 type decodedLine struct {
 	id, kind, originalID, time, shopper, currency string
 	items                                         []Item
-	hasDerivedID                                  bool
+	hasDerivedID, startsReceipt                   bool
 }
 
 // lineDecoder reads a line. It continues after a value of the wrong type, because the id and the time decide which
@@ -31,7 +31,9 @@ type lineDecoder struct {
 }
 
 var (
-	lineFields = []string{"id", "type", "original_id", "time", "shopper", "lines", "currency", "derived_id"}
+	lineFields = []string{
+		"id", "type", "original_id", "time", "shopper", "lines", "currency", "derived_id", "starts_receipt",
+	}
 	itemFields = []string{"category", "units", "amount_cents"}
 	decoders   = sync.Pool{New: func() any { return &lineDecoder{} }}
 )
@@ -50,6 +52,8 @@ func decodeLine(text []byte) (line decodedLine, err error) {
 			d.readItems()
 		case lineFields[index] == "derived_id":
 			line.hasDerivedID = string(d.readValue()) == "true"
+		case lineFields[index] == "starts_receipt":
+			line.startsReceipt = string(d.readValue()) == "true"
 		default:
 			line.currency = d.readCurrency()
 		}

@@ -60,6 +60,8 @@ type Transaction struct {
 	Currency string `json:"-"`
 	// HasDerivedID is set if a relay's mapping has derived ID. It is no part of the content either.
 	HasDerivedID bool `json:"-"`
+	// StartsReceipt is set if such an ID is a receipt's own, although it has the form of a later part's.
+	StartsReceipt bool `json:"-"`
 	// itemsHash is hashItems(Items), or 0 if not computed. Parse sets it, since it runs outside the gateway's lock.
 	itemsHash uint64
 }
@@ -118,6 +120,7 @@ func Parse(line []byte) (Transaction, error) {
 	transaction.Type, transaction.OriginalID = Type(input.kind), input.originalID
 	transaction.ShopperID, transaction.Items, transaction.Currency = input.shopper, input.items, input.currency
 	transaction.itemsHash, transaction.HasDerivedID = hashItems(input.items), input.hasDerivedID
+	transaction.StartsReceipt = input.startsReceipt
 	return transaction, nil
 }
 

@@ -6,11 +6,11 @@ package dayreport
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
 // The keys of Totals, which are the fields of a day close.
@@ -50,7 +50,7 @@ func ListVoided(transactions []client.RecordedTransaction) (voided []Voided) {
 	returns := map[string][]client.RecordedTransaction{}
 	for index, t := range transactions {
 		voidTime := voidTimes[t.ID]
-		if baseID := t.ID[:max(strings.LastIndexByte(t.ID, '/'), 0)]; times[baseID].Unix() == t.Time.Unix() {
+		if baseID := mapping.GetBaseID(t.ID); times[baseID].Unix() == t.Time.Unix() {
 			voidTime = voidTimes[baseID] // A void of ID also voids its parts ID/2, ID/3 and so on.
 		}
 		if t.Type != client.TypeVoid && !voidTime.IsZero() {

@@ -248,6 +248,15 @@ func NormalizeNumber(id string) string {
 	return id
 }
 
+// GetBaseID returns the receipt of which id can be a later part, or "".
+func GetBaseID(id string) string {
+	index := strings.LastIndexByte(id, '/')
+	if index < 0 || !IsDigits(id[index+1:]) {
+		return ""
+	}
+	return id[:index]
+}
+
 // SplitMark follows the id of a receipt such as 105/2, which a gateway would otherwise take for a part of 105.
 const SplitMark = "~"
 

@@ -57,7 +57,7 @@ func (k Key) GetDay() (cell.Day, bool) {
 
 // ParseID is the inverse of FormatID. It normalizes an id that was recorded in another spelling.
 func ParseID(id string) Key {
-	if base, isMarked := strings.CutSuffix(id, mapping.SplitMark); isMarked && GetBaseID(base) != "" {
+	if base, isMarked := strings.CutSuffix(id, mapping.SplitMark); isMarked && mapping.GetBaseID(base) != "" {
 		id = base
 	}
 	match := idPattern.FindStringSubmatch(id)
@@ -67,21 +67,25 @@ func ParseID(id string) Key {
 	return Key{mapping.NormalizeNumber(match[1]), match[2], match[3], mapping.NormalizeNumber(match[4])}
 }
 
+// ListHalfIDs returns the ids that the other half of a receipt can have, if id has a calendar date and the receipt's
+// rows cross midnight.
+func ListHalfIDs(id string) (ids []string) {
+	key := ParseID(id)
+	if day, hasDay := key.GetDay(); hasDay {
+		for _, otherDay := range [...]cell.Day{day - 1, day + 1} {
+			key.Date = otherDay.Time().Format(IDDateLayout)
+			ids = append(ids, key.FormatID())
+		}
+	}
+	return ids
+}
+
 // FormatPartID returns the id of a receipt's transaction: ID, ID/2, ID/3 and so on.
 func FormatPartID(receiptID string, index int) string {
 	if index == 0 {
 		return receiptID
 	}
 	return receiptID + "/" + strconv.Itoa(index+1)
-}
-
-// GetBaseID returns the receipt of which id can be a later part, or "".
-func GetBaseID(id string) string {
-	index := strings.LastIndexByte(id, '/')
-	if index < 0 || !mapping.IsDigits(id[index+1:]) {
-		return ""
-	}
-	return id[:index]
 }
 
 func CheckNotRounded(columnName, id string) error {

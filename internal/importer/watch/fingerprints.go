@@ -28,8 +28,8 @@ type fingerprint struct {
 	UnixTime                    int64
 	Number, ID, Totals, Content uint64
 	// Scheme is the hash of what determines ids and times, and Reading that of the whole mapping and the catalog.
-	Lane, Scheme, Reading uint32
-	LacksSeconds          bool
+	Lane, Scheme, Reading      uint32
+	LacksSeconds, MayBeRounded bool
 	// IsSaved is set once the outbox has the lines. A fingerprint precedes them, so that no saved receipt lacks one.
 	IsSaved bool
 }

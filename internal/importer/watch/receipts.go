@@ -17,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/internal/importer"
+	"github.com/storesum/storesum/internal/importer/csvfile"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
@@ -57,6 +58,7 @@ func (w *Watcher) buildFingerprint(r *importer.JournalReceipt) fingerprint {
 	built.Number, built.ID = w.hashSecret([]byte(r.Number)), w.hashSecret([]byte(r.ID))
 	built.Totals, built.Scheme, built.LacksSeconds = w.hashSecret(fmt.Append(nil, r.Totals)), w.scheme, r.LacksSeconds
 	built.Reading = uint32(w.mappingHash + w.Options.Catalog.Revision)
+	built.MayBeRounded = r.MayBeRounded
 	if r.Lane != "" {
 		built.Lane = uint32(w.hashSecret([]byte(r.Lane))) | 1
 	}
@@ -72,6 +74,8 @@ func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint
 		switch {
 		case saved.ID == current.ID && saved.Content == current.Content:
 			return saved.IsSaved, nil
+		case saved.ID == current.ID && len(r.Lines) == 0 && r.Number != "" && !r.IsPredecessor(saved.getTime()):
+			similar = &saved // A till can write the voided copy of a receipt with a later time.
 		case !isSameLane || !mapping.CanBeSameTime(saved.getTime(), r.Time):
 		case saved.ID == current.ID && len(r.Lines) > 0:
 			isSaved = isSaved || saved.IsSaved && hasSameTotals && (saved.Reading != current.Reading || !isSameSecond)
@@ -84,7 +88,7 @@ func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint
 	}
 	if isSaved {
 		return true, nil
-	} else if similar != nil || !w.state.HasOtherSchemes {
+	} else if similar = cmp.Or(similar, w.findRoundedCopy(r, current)); similar != nil || !w.state.HasOtherSchemes {
 		return false, similar
 	}
 	for _, instant := range r.PossibleTimes {
@@ -99,6 +103,48 @@ func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint
 		}
 	}
 	return false, nil
+}
+
+// findRoundedCopy returns the saved receipt that r may repeat, if a spreadsheet has rounded the number of one of them.
+func (w *Watcher) findRoundedCopy(r *importer.JournalReceipt, current fingerprint) *fingerprint {
+	if r.RejectionCode != "" || !receipt.IsPossiblyRounded(r.Number) && !receipt.IsExactLongNumber(r.Number) {
+		return nil
+	}
+	for offset := time.Second - time.Minute; offset < time.Minute; offset += time.Second {
+		for _, saved := range w.fingerprints.listByTime(r.Time.Add(offset)) {
+			if saved.MayBeRounded != current.MayBeRounded && saved.ID != current.ID && saved.Lane == current.Lane &&
+				saved.Totals == current.Totals && mapping.CanBeSameTime(saved.getTime(), r.Time) {
+				return &saved
+			}
+		}
+	}
+	return nil
+}
+
+// findDated returns the saved receipt with id, which has a date, or nil.
+func (w *Watcher) findDated(id string) *fingerprint {
+	key, idHash := receipt.ParseID(id), w.hashSecret([]byte(id))
+	day, _ := key.GetDay()
+	for _, saved := range w.fingerprints.listByNumber(w.hashSecret([]byte(key.Number)), day.Time()) {
+		if saved.ID == idHash {
+			return &saved
+		}
+	}
+	return nil
+}
+
+// listUnvoidedHalves returns both halves of each receipt whose rows may cross midnight, and of which r voids only one.
+func (w *Watcher) listUnvoidedHalves(r *importer.JournalReceipt) (halves []fingerprint) {
+	for _, id := range r.HalvableIDs {
+		for _, halfID := range receipt.ListHalfIDs(id) {
+			voided, half := w.findDated(id), w.findDated(halfID)
+			if voided != nil && half != nil && !slices.Contains(r.HalvableIDs, halfID) &&
+				half.getTime().Sub(voided.getTime()).Abs() <= csvfile.MaxInterruptedDuration {
+				halves = append(halves, *voided, *half)
+			}
+		}
+	}
+	return halves
 }
 
 // listRenamedOriginals returns the receipts that r may void or return, and that another scheme has given other ids.
@@ -150,15 +196,14 @@ func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, cur
 	case r.RejectionCode != "":
 		return r.Lines, current, "it is rejected as " + r.RejectionCode + "; storesum import --dry-run gives the reason"
 	}
-	if r.Number != "" {
-		r.Lines = slices.Clone(r.Lines)
-		for index, line := range r.Lines {
-			r.Lines[index] = importer.MarkDerivedID(line)
-		}
-	}
+	r.Lines = r.MarkLines()
 	for _, original := range w.listRenamedOriginals(&r) {
 		r.Lines = append(r.Lines, importer.EncodeGapLine(r.ID, "", original.getTime()))
 		problem = "it may void or return a receipt that an earlier mapping saved under another id"
+	}
+	for _, half := range w.listUnvoidedHalves(&r) {
+		r.Lines = append(r.Lines, importer.EncodeGapLine(r.ID, "", half.getTime()))
+		problem = "it may void only one half of a receipt whose rows cross midnight"
 	}
 	return r.Lines, current, problem
 }

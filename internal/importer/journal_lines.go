@@ -1,0 +1,44 @@
+package importer
+
+// These are the lines that a watcher saves for a gateway.
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
+)
+
+// MarkDerivedID returns line, a JSON object of a JournalReceipt, with the statement that a mapping has derived its id.
+func MarkDerivedID(line []byte) []byte { return slices.Concat([]byte(`{"derived_id":true,`), line[1:]) }
+
+// MarkLines returns the lines of r, which is not rejected, with what a gateway must know about their derived ids.
+func (r *JournalReceipt) MarkLines() [][]byte {
+	lines := slices.Clone(r.Lines)
+	for index := 0; index < len(lines) && r.Number != ""; index++ {
+		if index == 0 && mapping.GetBaseID(r.ID) != "" { // It would pass for a later part of another receipt.
+			lines[index] = slices.Concat([]byte(`{"starts_receipt":true,`), lines[index][1:])
+		}
+		lines[index] = MarkDerivedID(lines[index])
+	}
+	return lines
+}
+
+// EncodeGapLine returns an invalid transaction, which makes a gateway list the day of instant as a gap, and that of
+// OriginalID unless it is empty. Unlike a report, it stays in an outbox, so the gap survives a failover.
+func EncodeGapLine(cause, originalID string, instant time.Time) []byte {
+	transaction := client.Transaction{
+		ID:   receipt.FormatReportID(xxh3.HashStringSeed(cause+originalID, uint64(instant.Unix()))),
+		Type: client.TypeSale, Time: instant.UTC(), Lines: []client.Line{{AmountCents: 1 << 62}},
+	}
+	if originalID != "" {
+		transaction.Type, transaction.OriginalID = client.TypeVoid, originalID
+	}
+	line, _ := json.Marshal(transaction) // Only a year past 9999 fails.
+	return line
+}

@@ -1,0 +1,102 @@
+package watch
+
+// A watcher makes the checks of an import across its reads and files.
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestCopyWithRoundedNumbersIsAGap(t *testing.T) {
+	formatJournal := func(lastDigit int, seconds string) (text string) {
+		for number := range 3 {
+			text += fmt.Sprintf("1,40120250203000%d%d,2026-01-13 15:%02[1]d%[3]s,milk,1,1.00\n", number, lastDigit, seconds)
+		}
+		return header + text
+	}
+	exact := formatJournal(7, ":07")
+	for _, texts := range [][2]string{
+		{exact, formatJournal(0, ":07")}, {formatJournal(0, ":07"), exact}, {exact, formatJournal(0, "")},
+	} {
+		runFixture(t, func(f *fixture) {
+			f.appendText("first", texts[0])
+			f.startWatcher()
+			f.requireGaps(2 * idleTimeout)
+			f.saved = nil
+			f.appendText("second", texts[1])
+			f.requireGaps(2*idleTimeout, 0)
+			if slices.ContainsFunc(f.saved, func(saved string) bool { return saved != "gap" }) {
+				t.Errorf("the copy has saved %q, expected only gaps", f.saved)
+			}
+		})
+	}
+}
+
+func TestLongNumberThatEndsInZeroIsNoCopy(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendText("journal", header+"1,4012025020300009,2026-01-13 15:00,milk,1,1.00\n")
+		f.startWatcher()
+		f.requireGaps(2 * idleTimeout)
+		f.appendText("journal", "1,4012025020300010,2026-01-13 15:00,milk,1,1.00\n")
+		f.requireGaps(2 * idleTimeout)
+	})
+}
+
+func TestVoidOfOneHalfOfAReceiptAcrossMidnightIsAGap(t *testing.T) {
+	const halves = "sale,,,1,5,2026-01-12 23:59:50,milk,1,1.00\nsale,,,1,5,2026-01-13 00:00:10,bread,1,2.00\n"
+	const void = "void,5,%s,1,6,2026-01-13 00:02:00,milk,1,1.00\n"
+	firstVoid, secondVoid := fmt.Sprintf(void, "2026-01-12"), fmt.Sprintf(void, "2026-01-13")
+	for voids, isGap := range map[string]bool{firstVoid: true, secondVoid: true, firstVoid + secondVoid: false} {
+		runFixture(t, func(f *fixture) {
+			f.writeText(".mapping", "shopper_id: none\ncolumns: {lane: Lane, receipt: Receipt, time: Time, "+
+				"category: Category, quantity: Units, amount: Amount, type: Type, original_receipt: From, "+
+				"original_lane: Lane, original_date: FromDate}\n")
+			f.appendText("journal", "Type,From,FromDate,"+header+halves)
+			f.startWatcher()
+			f.requireGaps(2 * idleTimeout)
+			f.appendText("voids", "Type,From,FromDate,"+header+voids)
+			(&history{fixture: f}).sleep(2 * idleTimeout)
+			_, gaps := (&history{fixture: f}).recordLines()
+			midnight := time.Date(2026, 1, 13, 0, 0, 0, 0, f.catalog.Stores[0].Calendar.GetLocation(f.getDay(saleTime)))
+			if gaps[f.getDay(midnight.Add(-time.Second))] != isGap || gaps[f.getDay(midnight)] != isGap {
+				t.Errorf("the gaps after %q are %v, expected the days of both halves: %t", voids, gaps, isGap)
+			}
+		})
+	}
+}
+
+func formatPOSLog(number, minute int, status, link string) string {
+	return fmt.Sprintf(`<Transaction><WorkstationID>1</WorkstationID><SequenceNumber>%d</SequenceNumber>`+
+		`<BusinessDayDate>2026-01-13</BusinessDayDate><EndDateTime>2026-01-13T15:%02d:07</EndDateTime>`+
+		`<RetailTransaction TransactionStatus="%s">%s<LineItem><Sale><MerchandiseHierarchy>milk</MerchandiseHierarchy>`+
+		`<ExtendedAmount>1.00</ExtendedAmount><Quantity>1</Quantity></Sale></LineItem></RetailTransaction></Transaction>`+
+		"\n", number, minute, status, link)
+}
+
+func TestVoidedCopyInAnotherFileIsAGapUnlessItPrecedesTheSale(t *testing.T) {
+	for minute, expected := range map[int]string{4: "", 5: "gap", 6: "gap gap"} {
+		runFixture(t, func(f *fixture) {
+			f.appendText("sale", formatPOSLog(1, 5, "Finished", ""))
+			f.startWatcher()
+			f.requireSaved(0, "1:100", true)
+			f.appendText("copy", formatPOSLog(1, minute, "Voided", ""))
+			f.requireSaved(0, expected, true)
+		})
+	}
+}
+
+// A Voided transaction to which a void links had finished, so an import records both.
+func TestVoidedTransactionIsSavedWithItsVoidFromALaterRead(t *testing.T) {
+	const link = `<TransactionLink ReasonCode="PostVoid"><WorkstationID>1</WorkstationID><SequenceNumber>1` +
+		`</SequenceNumber><BusinessDayDate>2026-01-13</BusinessDayDate></TransactionLink>`
+	runFixture(t, func(f *fixture) {
+		f.appendText("journal", formatPOSLog(1, 5, "Voided", ""))
+		f.startWatcher()
+		f.requireSaved(0, "", true)
+		f.appendText("journal", formatPOSLog(2, 6, "Finished", link))
+		f.requireSaved(0, "1:100 gap", true) // The fixture describes a void, which has no item, as a gap.
+		f.requireGaps(idleTimeout)
+	})
+}
