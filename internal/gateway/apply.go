@@ -22,7 +22,7 @@ func (e *engine) applyRecord(r *link.Record) error {
 	e.state.LatestTime = max(e.state.LatestTime, r.Time)
 	e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.Time)
 	e.countActivity(r)
-	e.noteDerivedID(r)
+	e.noteOrigin(r)
 	e.noteRevisedDays(r)
 	isSettled := e.state.Lanes.SettledDays.contains(r.Day)
 	if !isSettled {

@@ -6,11 +6,8 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
-	"maps"
-	"math"
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
@@ -30,8 +27,6 @@ type derivedDay struct {
 	Last  txlog.Position `json:"last"`
 	// LatestTime is that of the latest, in Unix seconds. A till's later sales need no index.
 	LatestTime int64 `json:"latest_time"`
-	// Count is their number. The day's other transactions have a till's ids.
-	Count int64 `json:"count"`
 	// index is nil until a lookup needs it.
 	index map[amountsKey][]txlog.Position
 }
@@ -67,9 +62,12 @@ func (e *engine) getStatedTotals(day cell.Day) ControlTotals {
 	return e.state.ControlTotals[day].omitFields(e.state.AssertedTotals[day])
 }
 
-// noteDerivedID is the part of applyRecord that keeps state.DerivedDays.
+func (e *engine) mayBeImported(r *link.Record) bool {
+	return !r.IsDerived() && e.getOrigin(r)&(originImport|originUnmarkedImport) != 0
+}
+
 func (e *engine) noteDerivedID(r *link.Record) {
-	if !r.HasDerivedID || r.IsDerived() {
+	if !e.mayBeImported(r) {
 		return
 	}
 	if e.state.DerivedDays == nil {
@@ -82,7 +80,6 @@ func (e *engine) noteDerivedID(r *link.Record) {
 	}
 	e.state.DerivedDays[day] = derivedDay{
 		First: min(noted.First, position), Last: max(noted.Last, position), LatestTime: max(noted.LatestTime, r.Time),
-		Count: noted.Count + 1,
 	}
 }
 
@@ -95,21 +92,14 @@ func (e *engine) loadDerivedIndex(day cell.Day, unixTime int64) (map[amountsKey]
 		return noted.index, nil
 	}
 	noted.index = map[amountsKey][]txlog.Position{}
-	errScanEnded := errors.New("the day has no later record")
-	positions := txlog.Range{Start: max(noted.First, e.state.Log.Start), End: math.MaxInt64}
-	err := e.scanRecords(positions, func(r *link.Record) error {
-		position := txlog.Position(r.Sequence) - 1
-		if r.HasDerivedID && !r.IsDerived() && e.getDay(r.Time) == day {
-			noted.index[getAmountsKey(r)] = append(noted.index[getAmountsKey(r)], position)
-		}
-		if position >= noted.Last {
-			return errScanEnded
+	isWhole, err := e.scanDay(day, noted.First, noted.Last, func(r *link.Record) error {
+		if e.mayBeImported(r) {
+			noted.index[getAmountsKey(r)] = append(noted.index[getAmountsKey(r)], txlog.Position(r.Sequence)-1)
 		}
 		return nil
 	})
-	// A scan ends earlier if an import shares this commit.
-	if errors.Is(err, errScanEnded) || err == nil && e.log.IsLost(noted.Last) {
-		e.state.DerivedDays[day], err = noted, nil
+	if isWhole {
+		e.state.DerivedDays[day] = noted
 	}
 	return noted.index, err
 }
@@ -151,9 +141,10 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 	hasSameShopperAndLines := func(other *link.Record) bool {
 		return other.Shopper != basket.Anonymous && e.shoppers.hasSameContent(other, *transaction)
 	}
-	if transaction.HasDerivedID { // Two mappings can derive different ids, so the content outweighs them.
+	if transaction.HasDerivedID { // Two mappings can derive different ids, so only within a minute do those count.
 		copies = slices.DeleteFunc(copies, func(other *link.Record) bool {
-			return !receipt.CanBeRespelledID(other.ID, added.ID) && !hasSameShopperAndLines(other)
+			isSameSecond := other.Time == added.Time && added.Time%secondsPerMinute != 0
+			return !isSameSecond && !receipt.CanBeRespelledID(other.ID, added.ID) && !hasSameShopperAndLines(other)
 		})
 	}
 	hasOtherShopper := func(other *link.Record) bool {
@@ -212,15 +203,15 @@ func (e *engine) checkWaitingVoids() error {
 	var sequences []int64
 	for index := range e.rejected.Entries {
 		entry := &e.rejected.Entries[index]
-		if entry.isWaitingVoid() && entry.HasDerivedID {
-			e.checkImportedVoid(entry)
-		}
-		if !entry.isVoid() || entry.HasDerivedID || len(e.state.DerivedDays) == 0 {
-			continue
-		}
-		isImported, err := e.checkWaitingVoid(entry)
+		isImported, err := e.isImportedVoid(entry)
 		if err != nil {
 			return err
+		}
+		// Another lane may still deliver the original.
+		mayHaveOvertaken := entry.isVoid() && len(e.store.Lanes) > 0 && !entry.HasDerivedID &&
+			entry.Transaction.Time.Unix() >= e.builder.releasedThrough
+		if !isImported && entry.isWaitingVoid() && !mayHaveOvertaken {
+			e.addPossibleOriginalDays(entry, entry.Transaction.OriginalID)
 		} else if isImported {
 			sequences, e.rejected.needsSnapshot = append(sequences, entry.Sequence), true
 		}
@@ -229,9 +220,12 @@ func (e *engine) checkWaitingVoids() error {
 	return nil
 }
 
-// checkWaitingVoid reports whether an import has a void at the time of entry, and the tills' count has no other. If
-// not, it makes gaps of the days on which the original can be recorded under a derived id.
-func (e *engine) checkWaitingVoid(entry *RejectedEntry) (isImported bool, _ error) {
+// isImportedVoid reports whether entry is a void that an import has recorded under another id: one has its time, and
+// the tills' count has no other.
+func (e *engine) isImportedVoid(entry *RejectedEntry) (bool, error) {
+	if !entry.isVoid() || entry.HasDerivedID || len(e.state.DerivedDays) == 0 {
+		return false, nil
+	}
 	if !entry.isWaitingVoid() {
 		original, err := e.links.FindOriginal(entry.Transaction.OriginalID)
 		if original != nil || err != nil || entry.Code != CodeConflict {
@@ -244,46 +238,31 @@ func (e *engine) checkWaitingVoid(entry *RejectedEntry) (isImported bool, _ erro
 		return false, err
 	}
 	voidDay := e.getDay(voidTime.Unix())
-	if count := e.getStatedTotals(voidDay).TransactionCount; len(copies) > 0 && count != nil &&
-		*count == e.state.Received[voidDay].TransactionCount {
-		return true, nil
-	} else if !entry.isWaitingVoid() {
-		return false, nil
+	count := e.getStatedTotals(voidDay).TransactionCount
+	return len(copies) > 0 && count != nil && *count == e.state.Received[voidDay].TransactionCount, nil
+}
+
+// addPossibleOriginalDays makes gaps of the days on which the original of entry, whose id is not recorded, can be
+// recorded under an id of another origin.
+func (e *engine) addPossibleOriginalDays(entry *RejectedEntry, originalID string) {
+	origin := originTill
+	switch {
+	case entry.HasDerivedID || entry.Code == CodeReported:
+		origin = originImport
+	case entry.IsWatched || strings.HasPrefix(entry.ID, receipt.ReportIDPrefix): // See importer.EncodeGapLine.
+		origin = originWatcher
+	case entry.isAnyVoid(): // The date in a till's id is too weak a reason to let a void be lost.
+		originalID = ""
 	}
-	days := e.getVoidableDays(entry)
-	for _, day := range slices.Sorted(maps.Keys(e.state.DerivedDays)) {
-		if days.Contains(day) {
-			e.addRevisedDay(entry, day)
+	instant, _ := e.store.Calendar.GetDayBounds(entry.Day)
+	if entry.Transaction != nil {
+		instant = entry.Transaction.Time
+	}
+	days := e.getOriginalDays(originalID, instant.Unix(), origin)
+	for day := range e.selectOriginDays(days, origin.getOthers()).iterateDays {
+		if !slices.Contains(entry.RevisedDays, day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) {
+			entry.RevisedDays, entry.HidesNoAmount, e.rejected.needsSnapshot = append(entry.RevisedDays, day), false, true
 		}
-	}
-	return false, nil
-}
-
-// checkImportedVoid makes gaps of the days on which the original of entry can be recorded under a till's id.
-func (e *engine) checkImportedVoid(entry *RejectedEntry) {
-	days := e.getVoidableDays(entry)
-	if date, hasDate := receipt.ParseID(entry.Transaction.OriginalID).GetDay(); hasDate {
-		// It is a business date or a calendar date, whose first hours can be of the business day before.
-		year, month, dayOfMonth := date.Time().Date()
-		midnight := time.Date(year, month, dayOfMonth, 0, 0, 0, 0, e.store.Calendar.GetLocation(date))
-		days = cell.DayRange{First: max(days.First, e.getDay(midnight.Unix())), Last: min(days.Last, date)}
-	}
-	for day := days.First; day <= days.Last; day++ {
-		if e.state.Received[day].TransactionCount > e.state.DerivedDays[day].Count {
-			e.addRevisedDay(entry, day)
-		}
-	}
-}
-
-// getVoidableDays returns the correction window that ends with the void of entry.
-func (e *engine) getVoidableDays(entry *RejectedEntry) cell.DayRange {
-	voidTime, window := entry.Transaction.Time, time.Duration(e.catalog.CorrectionWindowDays)*24*time.Hour
-	return cell.DayRange{First: e.getDay(voidTime.Add(-window).Unix()), Last: e.getDay(voidTime.Unix())}
-}
-
-func (e *engine) addRevisedDay(entry *RejectedEntry, day cell.Day) {
-	if !slices.Contains(entry.RevisedDays, day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) {
-		entry.RevisedDays, entry.HidesNoAmount, e.rejected.needsSnapshot = append(entry.RevisedDays, day), false, true
 	}
 }
 

@@ -13,7 +13,13 @@ import (
 
 // importState is the part of a checkpoint that describes imports.
 type importState struct {
+	Origins     map[cell.Day]dayOrigins `json:"origins,omitempty"`
+	Unmarked    unmarkedRecords         `json:"unmarked,omitzero"`
 	DerivedDays map[cell.Day]derivedDay `json:"derived_days,omitempty"`
+	// UnlinkedDays has, by the day of a refund, the days that may have its original under an id of another origin.
+	UnlinkedDays map[cell.Day]daySet `json:"unlinked_days,omitempty"`
+	// DoubledDays have watched receipts that a till has evidently posted too.
+	DoubledDays daySet `json:"doubled_days,omitempty"`
 	// RevisedDays has each imported day that is unverified or differs, with the other days that its refunds have changed.
 	RevisedDays map[cell.Day]daySet `json:"revised_days,omitempty"`
 	// RefundTimes has, for those days, the ascending Unix times of the imports' returns and voids.

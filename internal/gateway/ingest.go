@@ -228,7 +228,7 @@ func (e *engine) ingestLine(
 	}
 	e.fillRecord(added, &transaction, prepared.lines, arrived.now)
 	added.ID, added.SuffixBytes = line.ID+idSuffix, len(idSuffix)
-	added.HasDerivedID = hasDerivedID
+	added.HasDerivedID, added.IsWatched = hasDerivedID, line.HasDerivedID && !hasDerivedID
 	if added.Kind != link.KindSale {
 		added.OriginalID = originalID
 	}
@@ -241,7 +241,7 @@ func (e *engine) ingestLine(
 	if originalErr != nil {
 		return nil, originalErr
 	}
-	if err := cmp.Or(e.checkVoidOfSplitReceipt(added, line), e.checkLinks(added)); err != nil {
+	if err := cmp.Or(e.checkVoidOfSplitReceipt(added), e.checkLinks(added)); err != nil {
 		return nil, err
 	}
 	if added.GetMagnitude() > e.getMagnitudeLimit() {

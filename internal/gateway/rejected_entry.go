@@ -28,8 +28,9 @@ type RejectedEntry struct {
 	AwaitsLanes bool `json:"awaits_lanes,omitempty"`
 	// IsMalformedVoid marks a malformed line whose type is "void", and which has an ID or a recorded original.
 	IsMalformedVoid bool `json:"is_malformed_void,omitempty"`
-	// HasDerivedID marks a transaction whose id an import has derived.
+	// HasDerivedID marks a transaction whose id an import has derived, and IsWatched one whose id a watcher has.
 	HasDerivedID bool `json:"derived_id,omitempty"`
+	IsWatched    bool `json:"is_watched,omitempty"`
 	// VoidedID is the original of a malformed void without an ID. Any saved void of it resolves the entry.
 	VoidedID string `json:"voided_id,omitempty"`
 	// OriginalID names a transaction whose day the entry would change. OriginalDay is that day, once a release has found

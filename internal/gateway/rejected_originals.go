@@ -33,6 +33,8 @@ func (e *engine) findRejectedOriginals() error {
 			entry.OriginalDay, entry.IsMalformedVoid = original.Day, entry.IsMalformedVoid || entry.VoidedID != ""
 			e.rejected.addUnverifiedDays(daySet{{First: original.Day, Last: original.Day}})
 			e.rejected.needsSnapshot = true
+		} else {
+			e.addPossibleOriginalDays(entry, entry.OriginalID)
 		}
 	}
 	return nil
@@ -90,13 +92,18 @@ func (e *engine) listRefundsOfMissingSales() (days []cell.Day) {
 
 func (e *RejectedEntry) lacksOriginalDay() bool { return e.OriginalID != "" && e.OriginalDay == 0 }
 
+// hasOriginalDays reports whether the entry has the day of its original, or those on which that can be.
+func (e *RejectedEntry) hasOriginalDays() bool {
+	return e.OriginalDay != 0 || e.OriginalID != "" && len(e.RevisedDays) > 0
+}
+
 // addOriginalDays adds to gapDays the original's day of each entry whose own day it has. The control totals of the
 // original's day do not count the refund, so only those of the entry's day can end that gap.
 func (l *rejectedList) addOriginalDays(gapDays *daySet) {
 	var originalDays daySet
 	for index := range l.Entries {
-		if entry := &l.Entries[index]; entry.OriginalDay != 0 && gapDays.contains(entry.Day) {
-			for _, day := range append([]cell.Day{entry.OriginalDay}, entry.RevisedDays...) {
+		if entry := &l.Entries[index]; entry.hasOriginalDays() && gapDays.contains(entry.Day) {
+			for _, day := range append([]cell.Day{cmp.Or(entry.OriginalDay, entry.Day)}, entry.RevisedDays...) {
 				originalDays.add(day, day)
 			}
 		}
@@ -110,7 +117,7 @@ func (l *rejectedList) forgetReconciledOriginals(reconciledDays daySet) {
 	for index := range l.Entries {
 		entry := &l.Entries[index]
 		isReturn := !entry.isAnyVoid() && entry.VoidedID == "" && entry.Code != CodeConflict
-		if isReturn && entry.OriginalDay != 0 && reconciledDays.contains(entry.Day) &&
+		if isReturn && entry.hasOriginalDays() && reconciledDays.contains(entry.Day) &&
 			(entry.OtherDay == 0 || reconciledDays.contains(entry.OtherDay)) {
 			entry.OriginalID, entry.OriginalDay, entry.RevisedDays, l.needsSnapshot = "", 0, nil, true
 		}

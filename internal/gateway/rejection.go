@@ -81,6 +81,7 @@ func (e *engine) saveRejection(
 func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arrival) RejectedEntry {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
 	entry.HidesNoAmount, entry.HasDerivedID = rejected.hidesNoAmount, rejected.hasDerivedID
+	entry.IsWatched = line.HasDerivedID
 	if rejected.lacksOriginal && !entry.HidesNoAmount && arrived.isFromLane {
 		entry.HidesNoAmount, entry.AwaitsLanes = true, true
 	}
@@ -283,6 +284,7 @@ func (e *engine) selectRejected(options ResubmitOptions) (*batch, error) {
 				"correct that and POST it to /v1/transactions", sequence)
 		}
 		selected.lines = append(selected.lines, pos.Line{Number: int(sequence), Transaction: *entry.Transaction})
+		selected.lines[len(selected.lines)-1].HasDerivedID = entry.IsWatched
 		if entry.Code != CodeConflict {
 			continue
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -84,7 +85,7 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 		e.builder.withholding.add(day, day)
 	}
 	e.builder.overdueDays = status.OverdueDays
-	if err := e.findRejectedOriginals(); err != nil {
+	if err := cmp.Or(e.findRejectedOriginals(), e.checkOrigins()); err != nil {
 		return err
 	}
 	e.refreshCoverage()

@@ -46,8 +46,8 @@ func (e *engine) markSplitReceipt(line *pos.Line) (err error) {
 
 // checkVoidOfSplitReceipt rejects a watcher's void if it would also cancel a receipt that has no mark, because it
 // arrived before the one that the void names. A later part of a watched receipt is never a sale.
-func (e *engine) checkVoidOfSplitReceipt(void *link.Record, line *pos.Line) error {
-	if !line.HasDerivedID || void.Kind != link.KindVoid {
+func (e *engine) checkVoidOfSplitReceipt(void *link.Record) error {
+	if !void.IsWatched || void.SuffixBytes > 0 || void.Kind != link.KindVoid {
 		return nil
 	}
 	split, err := e.links.FindOriginal(receipt.FormatPartID(void.OriginalID, 1))

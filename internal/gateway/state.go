@@ -99,7 +99,7 @@ func (e *engine) upgradeState() error {
 		e.upgradeRecovery()
 	}
 	e.state.Version, e.needsCheckpoint = stateVersion, true
-	return nil
+	return e.upgradeOrigins()
 }
 
 // upgradeTransactionCounts adds the counts that the daily totals before version 7 lack.

@@ -97,6 +97,9 @@ func (g *Gateway) GetStatus() Status {
 		for _, days := range e.listUnconfirmedCurrencyDays() {
 			status.Unverifiable = append(status.Unverifiable, Gap{days, "unconfirmed_currency"})
 		}
+		for _, days := range e.state.listUnlinkedDays() {
+			status.Unverifiable = append(status.Unverifiable, Gap{days, "unlinked_refund"})
+		}
 		if e.lacksShopperIDs {
 			status.Warnings = append(status.Warnings, "sales are withheld because too few baskets have a shopper id; "+
 				"send ids, or set privacy.anonymous_baskets to distinct")

@@ -48,7 +48,8 @@ func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 		e.state.UnverifiedDays, e.needsCheckpoint = days, true
 	}
 	days = slices.Clone(days)
-	days.addAll(e.listRevisedDays())
+	days.addAll(slices.Concat(
+		e.listRevisedDays(), e.state.listUnlinkedDays(), e.state.DoubledDays.subtract(e.state.VerifiedDays)))
 	if len(days) == 0 {
 		return nil
 	}

@@ -90,7 +90,11 @@ func (s *sender) describeInexactDays(ctx context.Context, days []cell.Day) error
 // explainUnverifiedDay returns why the totals of day have not verified it, and the remedy.
 func (s *sender) explainUnverifiedDay(day cell.Day) string {
 	for _, flagged := range s.status.Unverifiable {
-		if flagged.Contains(day) && flagged.Reason == "unconfirmed_currency" {
+		switch {
+		case !flagged.Contains(day):
+		case flagged.Reason == "unlinked_refund":
+			return "a refund names an unknown original, which may be recorded under the id of another source"
+		case flagged.Reason == "unconfirmed_currency":
 			return "it was imported in a currency that the chain file does not name; set currency there if every store " +
 				"uses it, and run storesum cluster apply"
 		}

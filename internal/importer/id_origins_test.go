@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // datedMapping derives ids with a lane and a date.
@@ -36,19 +34,16 @@ func TestImportedVoidOfATillsSaleFlagsItsDay(t *testing.T) {
 }
 
 func TestImportedReturnOfATillsSaleFlagsItsDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `isExact\(2027-01-04\) is true`) {
-		return
-	}
 	importRefund(t, datedMapping, "return", "2027-01-05,0,1000,0,1").checkExactness("2027-01-04", false)
 }
 
 func TestWatchedReceiptDiffersFromAnImportedOneByItsID(t *testing.T) {
-	s := newTestStore(t, testCatalog)
+	s, dropSeconds := newTestStore(t, testCatalog), strings.NewReplacer(":07Z", ":00Z").Replace
 	s.checkImport("1000", "", datedMapping,
-		strings.Replace(journalHeader, "\n", ",OriginalDate\n", 1)+repeatRow(journalRow+",", 10, 1))
+		strings.Replace(journalHeader, "\n", ",OriginalDate\n", 1)+dropSeconds(repeatRow(journalRow+",", 10, 1)))
 	for id, expected := range map[string]int{"4-20270104-10": 1, "3-20270104-11": 1, "20270104-10": 0} {
-		line := MarkDerivedID([]byte(strings.TrimSpace(strings.Replace(repeatRow(liveSale, 10, 1), "T0010", id, 1))))
-		if report := s.postLines(string(line)); report.Accepted != expected {
+		line := strings.TrimSpace(strings.Replace(dropSeconds(repeatRow(liveSale, 10, 1)), "T0010", id, 1))
+		if report := s.postLines(string(MarkDerivedID([]byte(line)))); report.Accepted != expected {
 			t.Errorf("the id %s gives %+v, expected %d accepted", id, report, expected)
 		}
 	}

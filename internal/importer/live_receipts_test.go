@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 const (
@@ -142,9 +141,6 @@ func TestVoidOfAnUnknownIDIsARefundInEverySum(t *testing.T) {
 }
 
 func TestTillsReturnOfAnImportedSaleFlagsItsDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `isExact\(2027-01-04\) is true`) {
-		return
-	}
 	s := newTestStore(t, testCatalog)
 	must(s.withTotals(journalTotals).importFiles(journalMapping, journalHeader+repeatRow(journalRow, 10, 10)))
 	s.postLines(`{"id":"T0090","type":"return","original_id":"T0010","time":"2027-01-05T16:00:07Z",` +

@@ -3,8 +3,6 @@ package importer
 import (
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestWatchedCopyWithARespelledIDCountsOnce(t *testing.T) {
@@ -23,8 +21,10 @@ func TestWatchedCopyWithARespelledIDCountsOnce(t *testing.T) {
 	} {
 		s := newTestStore(t, testCatalog)
 		row := strings.Replace(repeatRow(journalRow+",", 10, 1), ",,milk", ","+test.shopper+",milk", 1)
+		row = strings.Replace(row, ":07Z", ":00Z", 1) // An equal second would make each of them a conflict.
 		s.checkImport("1000", "", datedMapping, strings.Replace(journalHeader, "\n", ",OriginalDate\n", 1)+row)
 		line := strings.TrimSpace(strings.Replace(repeatRow(liveSale, 10, 1), "T0010", test.id, 1))
+		line = strings.Replace(line, ":07Z", ":00Z", 1)
 		if test.shopper != "" {
 			line = strings.Replace(line, `"lines"`, `"shopper":"`+test.shopper+`","lines"`, 1)
 		}
@@ -36,14 +36,13 @@ func TestWatchedCopyWithARespelledIDCountsOnce(t *testing.T) {
 }
 
 func TestAnonymousWatchedCopyWithAnUnrelatedLaneNameCountsOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Accepted:1 .* expected none accepted`) {
-		return
-	}
 	s := newTestStore(t, testCatalog)
 	s.checkImport("1000", "", datedMapping,
 		strings.Replace(journalHeader, "\n", ",OriginalDate\n", 1)+repeatRow(journalRow+",", 10, 1))
-	line := strings.TrimSpace(strings.Replace(repeatRow(liveSale, 10, 1), "T0010", "Front-20270104-10", 1))
-	if report := s.postLines(string(MarkDerivedID([]byte(line)))); report.Accepted != 0 {
-		t.Errorf("the report is %+v, expected none accepted", report)
+	for _, id := range []string{"Front-20270104-10", "103-20270104-10", "3-20270104-5010", "Front-20270104-5010"} {
+		line := strings.TrimSpace(strings.Replace(repeatRow(liveSale, 10, 1), "T0010", id, 1))
+		if report := s.postLines(string(MarkDerivedID([]byte(line)))); report.Accepted != 0 {
+			t.Errorf("the report for %s is %+v, expected none accepted", id, report)
+		}
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A watcher's CSV and POSLog lines have `derived_id`. The gateway then drops each candidate whose id has another lane, date or number. The same receipt under another `receipt_scope` is still compared.
 
-**Not chosen.** Marking these lines as derived in the log. In a store with watched and posting lanes, a till's backlog would be compared with the watched receipts, and each void of an unknown id would flag a correction window.
+**Not chosen.** Marking these lines as imported in the log; they later got [a mark of their own](../decisions/derived-ids.md). In a store with watched and posting lanes, a till's backlog would be compared with the watched receipts, and each void of an unknown id would flag a correction window.
 
 **Test.** `importer.TestWatchedReceiptDiffersFromAnImportedOneByItsID`.

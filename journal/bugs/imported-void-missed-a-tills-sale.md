@@ -6,8 +6,6 @@
 
 **Cause.** A waiting void flagged the days on which its original can have an id of the other origin, but only if the till had sent the void.
 
-**Fix.** An imported void that waits flags the date in its original's id, or its correction window if the id has none. Only days with a till's ids are flagged, so the checkpoint counts each day's derived ids.
+**Fix.** An imported void that waits flags the date in its original's id, or its correction window if the id has none. Only days with ids of another origin are flagged.
 
-**Open.** An imported return of such a sale is booked on its own day, as a till's return of an imported sale is. Both need a link between the two ids of a receipt, which no log has.
-
-**Tests.** `importer.TestImportedVoidOfATillsSaleFlagsItsDay`, and `importer.TestImportedReturnOfATillsSaleFlagsItsDay`, which is marked as a known bug.
+**Tests.** `importer.TestImportedVoidOfATillsSaleFlagsItsDay`. A [return](return-missed-a-sale-of-another-origin.md) had the same cause.

@@ -10,6 +10,6 @@
 
 **Not chosen.** A duplicate for any equal shopper and lines: in a file without seconds, a shopper's second equal purchase in one minute would vanish.
 
-**Open.** An anonymous receipt with an unrelated lane name or number looks like that of another till.
+An anonymous receipt with an unrelated lane name or number was first left open. It is now a conflict if it has the same second, as a till's is. The ids only tell receipts apart within a minute, which is where the earlier fix needed them.
 
-**Tests.** `importer.TestWatchedCopyWithARespelledIDCountsOnce`, and `importer.TestAnonymousWatchedCopyWithAnUnrelatedLaneNameCountsOnce`, which is marked as a known bug.
+**Tests.** `importer.TestWatchedCopyWithARespelledIDCountsOnce`, `importer.TestAnonymousWatchedCopyWithAnUnrelatedLaneNameCountsOnce`.

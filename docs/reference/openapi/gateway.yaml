@@ -256,7 +256,7 @@ paths:
                       properties:
                         from: {type: string, format: date}
                         to: {type: string, format: date}
-                        reason: {type: string, enum: [unconfirmed_currency]}
+                        reason: {type: string, enum: [unconfirmed_currency, unlinked_refund]}
                   copies: {type: integer, description: "The store's machines, up to 2, that a transaction now reaches."}
                   lanes:
                     type: array
@@ -361,6 +361,7 @@ paths:
                         awaits_lanes: {type: boolean, description: "If true, the void becomes a gap once every lane has reported its time."}
                         hides_no_amount: {type: boolean, description: "If true, neither day is a gap."}
                         derived_id: {type: boolean, description: An import has derived the id.}
+                        is_watched: {type: boolean, description: A relay's mapping has derived the id.}
                         is_malformed_void: {type: boolean, description: "If true, control totals do not end its gap."}
                         voided_id: {type: string, description: "The original of a void without an id. Any void of it resolves the entry."}
                         original_id: {type: string, description: "A transaction whose day the entry would change."}
@@ -568,7 +569,7 @@ components:
         original_id: {type: string, description: "The sale of a return, or the sale or return of a void. A void needs it."}
         time: {type: string, format: date-time}
         currency: {type: string, description: "ISO 4217, in any letter case. One that differs from the chain file's is invalid."}
-        derived_id: {type: boolean, description: "Set by a relay whose mapping has derived the id. An imported receipt with another lane or number is then no copy of it, unless the shopper and lines are equal."}
+        derived_id: {type: boolean, description: "Set by a relay whose mapping has derived the id. An imported receipt with another lane or number is then a copy of it only with the same second, or shopper and lines."}
         starts_receipt: {type: boolean, description: "Set by a relay on a receipt such as 105/2, which is no part of 105. It is saved as 105/2~ if the two have one time."}
         shopper:
           type: string

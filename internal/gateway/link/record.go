@@ -37,6 +37,8 @@ const (
 	undoFlag          = 0x80
 )
 
+const importMark, watcherMark = 0, 1
+
 // IsTransaction reports whether a log record with the first byte k is a Record.
 func (k Kind) IsTransaction() bool {
 	return k != KindLaneCursor && k != KindProgress && k != KindRejections
@@ -52,8 +54,9 @@ type Record struct {
 	IsCopy bool
 	// TargetSequence is that of the record that an undo reverses or a copy replaces, or 0.
 	TargetSequence uint64
-	// HasDerivedID marks a transaction whose id an import has derived. It is encoded as a target of 0.
-	HasDerivedID bool
+	// HasDerivedID marks a transaction whose id an import has derived, and IsWatched one whose id a watcher has. Only a
+	// derived record has a target, so they are encoded as the targets importMark and watcherMark.
+	HasDerivedID, IsWatched bool
 	// SuffixBytes is the length of the suffix that id got when it was resubmitted as a conflict, or 0.
 	SuffixBytes int
 	// LinksAllLines is set in a return since state version 4. Before, a line whose category the sale lacks was booked at
@@ -88,16 +91,22 @@ func selectFlag(isSet bool, flag byte) byte {
 
 // Encode appends the payload of r to output.
 func (r *Record) Encode(output []byte) []byte {
+	target, hasTarget := r.TargetSequence, r.TargetSequence != 0
+	if !r.IsDerived() && r.HasDerivedID {
+		target, hasTarget = importMark, true
+	} else if !r.IsDerived() && r.IsWatched {
+		target, hasTarget = watcherMark, true
+	}
 	output = append(output, byte(r.Kind)|selectFlag(r.IsCopy, copyFlag)|selectFlag(r.LinksAllLines, linksAllLinesFlag)|
 		selectFlag(r.SuffixBytes > 0, renamedFlag)|selectFlag(r.IsUndo, undoFlag)|
-		selectFlag(r.TargetSequence != 0 || r.HasDerivedID, targetFlag))
+		selectFlag(hasTarget, targetFlag))
 	output = encoding.AppendBytes(encoding.AppendBytes(output, r.ID), r.OriginalID)
 	output = binary.LittleEndian.AppendUint64(output, r.ContentHash)
 	if r.SuffixBytes > 0 {
 		output = binary.AppendUvarint(output, uint64(r.SuffixBytes))
 	}
-	if r.TargetSequence != 0 || r.HasDerivedID {
-		output = binary.AppendUvarint(output, r.TargetSequence)
+	if hasTarget {
+		output = binary.AppendUvarint(output, target)
 	}
 	output = binary.LittleEndian.AppendUint64(output, uint64(r.Shopper))
 	output = binary.AppendVarint(output, r.Time)
@@ -133,7 +142,10 @@ func (r *Record) Decode(position txlog.Position, payload []byte) error {
 	if flags&targetFlag != 0 {
 		r.TargetSequence = decoder.ReadUvarint()
 	}
-	r.HasDerivedID = flags&targetFlag != 0 && r.TargetSequence == 0
+	r.HasDerivedID, r.IsWatched = false, false
+	if flags&targetFlag != 0 && !r.IsDerived() {
+		r.HasDerivedID, r.IsWatched, r.TargetSequence = r.TargetSequence == importMark, r.TargetSequence == watcherMark, 0
+	}
 	r.nextPosition = txlog.GetNextPosition(position, payload)
 	r.Shopper, r.Time = basket.Shopper(decoder.ReadUint64()), decoder.ReadVarint()
 	r.ReceivedAt = time.Unix(r.Time+decoder.ReadVarint(), 0)

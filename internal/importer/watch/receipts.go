@@ -88,7 +88,9 @@ func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint
 	}
 	if isSaved {
 		return true, nil
-	} else if similar = cmp.Or(similar, w.findRoundedCopy(r, current)); similar != nil || !w.state.HasOtherSchemes {
+	}
+	similar = cmp.Or(similar, w.findRoundedCopy(r, current))
+	if similar != nil || !w.state.HasOtherSchemes {
 		return false, similar
 	}
 	for _, instant := range r.PossibleTimes {

@@ -1,0 +1,196 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+// newReceipts returns 20 anonymous sales of day 1, whose ids are idFormat with the day's date and their numbers.
+func newReceipts(idFormat string) (sales []simulate.Transaction) {
+	for number := range 20 {
+		sale := newSale(formatReceiptID(idFormat, 1, number), oneDay+time.Hour+time.Duration(61*number+1)*time.Second,
+			int64(100+number))
+		sale.Shopper = ""
+		sales = append(sales, sale)
+	}
+	return sales
+}
+
+func formatReceiptID(idFormat string, offset, number int) string {
+	return fmt.Sprintf(idFormat, getTestDay(offset).Time().Format("20060102"), number)
+}
+
+const derivedIDFormat, tillIDFormat = "3-%s-%d", "lane3-%s-%04d"
+
+func (s *testStore) sendFrom(origin originSet, transactions ...simulate.Transaction) {
+	s.t.Helper()
+	lines, ingest := encodeLines(s.t, transactions), s.Ingest
+	for index := range lines {
+		lines[index].HasDerivedID = origin == originWatcher
+	}
+	if origin == originImport {
+		ingest = s.IngestDerived
+	}
+	_, err := ingest(lines, false)
+	s.requireNoError(err)
+}
+
+// newUpgradedStore has sales, which arrived at arrival and have control totals, in a directory of state version 8.
+func newUpgradedStore(t *testing.T, arrival time.Duration, sales []simulate.Transaction) *testStore {
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	for _, sale := range sales {
+		s.advanceTo(max(arrival, sale.Time.Sub(testStart)))
+		s.send(sale)
+	}
+	s.advanceTo(2*oneDay + 8*time.Hour)
+	s.closeWithCount(1, int64(len(sales)))
+	e := s.engine
+	e.state.Version, e.state.Origins, e.ingestMutex = 8, nil, nil
+	s.requireNoError(e.saveCheckpoint())
+	s.replaceDisk(s.disk.CopyFiles())
+	s.settle()
+	if s.isFlagged(1) {
+		t.Fatal("the upgrade has flagged day 1")
+	}
+	return s
+}
+
+func TestResentSaleOfAnUnmarkedImportCountsOnce(t *testing.T) {
+	s := newUpgradedStore(t, 2*oneDay, newReceipts(derivedIDFormat))
+	expected := s.getRecorded()
+	s.send(newReceipts(tillIDFormat)...)
+	s.settle()
+	if recorded := s.getRecorded(); recorded != expected || s.isFlagged(1) {
+		t.Errorf("the totals are %+v and isFlagged(1)=%t, expected %+v and false", recorded, s.isFlagged(1), expected)
+	}
+}
+
+func TestTillsVoidOfAnUnmarkedImportFlagsItsDay(t *testing.T) {
+	for _, c := range []struct {
+		arrival   time.Duration
+		idFormat  string
+		isFlagged bool
+	}{{2 * oneDay, derivedIDFormat, true}, {0, derivedIDFormat, false}, {2 * oneDay, tillIDFormat, false}} {
+		s := newUpgradedStore(t, c.arrival, newReceipts(c.idFormat))
+		s.sendForCodes(false, newVoid("void", "T0010", 2*oneDay+8*time.Hour))
+		s.settle()
+		if s.isFlagged(1) != c.isFlagged {
+			t.Errorf("isFlagged(1) is %t, expected that of %+v", !c.isFlagged, c)
+		}
+	}
+}
+
+func (s *testStore) requireFlaggedDays(lastOffset int, expected ...int) {
+	s.t.Helper()
+	var offsets []int
+	for offset := 1; offset <= lastOffset; offset++ {
+		if daySet(s.GetStatus().Unverified).contains(getTestDay(offset)) {
+			offsets = append(offsets, offset)
+		}
+	}
+	if !slices.Equal(offsets, expected) {
+		s.t.Errorf("the days %d are unverified, expected %d", offsets, expected)
+	}
+}
+
+// newStoreWithOrigin has the days 1 to 3 from origin, and a till's day 4.
+func newStoreWithOrigin(t *testing.T, origin originSet) *testStore {
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	for offset := 1; offset <= 3; offset++ {
+		s.advanceTo(time.Duration(offset)*oneDay + time.Hour)
+		s.sendFrom(origin, newSales(fmt.Sprint("other-", offset), 20, time.Duration(offset)*oneDay+time.Hour)...)
+	}
+	s.tradeOnDay(4)
+	return s
+}
+
+func TestReturnOfAnUnknownIDFlagsTheDaysOfOtherOrigins(t *testing.T) {
+	for _, c := range []struct {
+		origin     originSet
+		originalID string
+		expected   []int
+	}{
+		{originImport, "T0010", []int{1, 2, 3, 4}},
+		{originWatcher, "T0010", []int{1, 2, 3, 4}},
+		{originImport, formatReceiptID(tillIDFormat, 1, 10), []int{1, 4}},
+		{originImport, formatReceiptID(tillIDFormat, -5, 10), nil},
+		{originImport, "other-2-0", nil},
+		{originTill, "T0010", nil},
+	} {
+		s := newStoreWithOrigin(t, c.origin)
+		s.send(newReturn("return", c.originalID, 4*oneDay+time.Hour, 100))
+		s.advanceTo(4*oneDay + 4*time.Hour)
+		s.requireFlaggedDays(4) // The mark would give the hour of the return.
+		s.advanceTo(5*oneDay + 8*time.Hour)
+		s.settle()
+		s.requireFlaggedDays(4, c.expected...)
+		s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+		for offset := 6; offset < 40 && c.originalID == "T0010"; offset++ {
+			s.tradeOnDay(offset)
+		}
+		s.requireFlaggedDays(4, c.expected...)
+	}
+}
+
+func TestArrivalOfTheOriginalEndsTheFlagOfAnUnlinkedReturn(t *testing.T) {
+	s := newStoreWithOrigin(t, originImport)
+	s.send(newReturn("return", "T0010", 4*oneDay+time.Hour, 100))
+	s.advanceTo(5*oneDay + 8*time.Hour)
+	s.requireFlaggedDays(4, 1, 2, 3, 4)
+	s.send(newSale("T0010", 4*oneDay, 100))
+	s.settle()
+	s.requireFlaggedDays(4)
+}
+
+func TestTillsVoidOfAWatchedSaleIsAGap(t *testing.T) {
+	s := newStoreWithOrigin(t, originWatcher)
+	s.sendForCodes(false, newVoid("void", "T0010", 4*oneDay+time.Hour))
+	s.settle()
+	if !s.hasGapOnDay(2) {
+		t.Error("day 2 is no gap, although the void can mean one of its watched sales")
+	}
+}
+
+func TestWatchedCopiesOfATillsSalesFlagTheirDayUntilTotalsAgree(t *testing.T) {
+	for _, copyCount := range []int{1, 20} {
+		s := newTestStore(t)
+		s.tradeOnDay(0)
+		s.advanceTo(oneDay + 2*time.Hour)
+		s.send(newReceipts(tillIDFormat)...)
+		s.sendFrom(originWatcher, newReceipts(derivedIDFormat)[:copyCount]...)
+		s.advanceTo(2*oneDay + 8*time.Hour)
+		s.requireFlaggedDays(1, 1)
+		s.closeWithCount(1, int64(20+copyCount))
+		s.requireFlaggedDays(1)
+	}
+}
+
+// A store with five prices has many pairs of sales with one second and amount.
+func TestBusyLanesOfTwoOriginsAreNoCopies(t *testing.T) {
+	for seed := range uint64(10) {
+		s, random := newTestStore(t), rand.New(rand.NewPCG(seed, 0))
+		s.tradeOnDay(0)
+		s.advanceTo(oneDay + 9*time.Hour)
+		for _, origin := range []originSet{originTill, originWatcher} {
+			var sales []simulate.Transaction
+			for number := range 1000 {
+				instant := oneDay + time.Duration(random.IntN(8*3600))*time.Second
+				if origin == originWatcher && seed%2 == 0 {
+					instant = instant.Truncate(time.Minute)
+				}
+				sales = append(sales, newSale(fmt.Sprint(origin, "-", number), instant, 100*(1+random.Int64N(5))))
+				sales[number].Shopper = ""
+			}
+			s.sendFrom(origin, sales...)
+		}
+		s.advanceTo(2*oneDay + 8*time.Hour)
+		s.requireFlaggedDays(1)
+	}
+}

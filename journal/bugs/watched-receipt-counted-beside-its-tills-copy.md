@@ -1,0 +1,13 @@
+# A watched receipt counted beside its till's copy
+
+**Found by** a developer (a model), while writing the seeded test of two sources.
+
+**Symptom.** A till posted its sales, and a relay watched the same till's journal. Each sale counted twice on an exact day. A till's void of a watched sale was lost without a flag.
+
+**Cause.** The log took a watcher's ids for a till's, so nothing compared them.
+
+**Fix.** The log marks them. A day with more pairs of equal times and amounts than chance explains is unverified, and a refund of an unknown id flags the watched days. See [the decision](../decisions/derived-ids.md).
+
+**Wrong guess.** The first seeded test passed for these two sources whatever the code did, because all its days preceded the gateway's start and were flagged. Its check that a history without an overlap ends exact showed that.
+
+**Tests.** `gateway.TestWatchedCopiesOfATillsSalesFlagTheirDayUntilTotalsAgree`, `gateway.TestBusyLanesOfTwoOriginsAreNoCopies`, `gateway.TestTillsVoidOfAWatchedSaleIsAGap`, `importer.TestReceiptFromTwoSourcesCountsOnceOrIsFlagged`.
