@@ -42,7 +42,7 @@ func (c *Catalog) ProjectFormat5() *Catalog {
 	for index := range projected.Stores {
 		store := &projected.Stores[index]
 		store.OwnClosures, store.IsMissing, store.TillsRetry, store.Lanes = nil, false, false, nil
-		store.Retirement, store.LaneEdits = Retirement{}, nil
+		store.Retirement, store.LaneEdits, store.HasSimilarID = Retirement{}, nil, false
 	}
 	return projected
 }

@@ -27,6 +27,9 @@ type Store struct {
 	Lanes []Lane `json:"lanes,omitempty"`
 	// LaneEdits ascend by revision. The command of release 0.5.0 has recorded none.
 	LaneEdits []LaneEdit `json:"lane_edits,omitempty"`
+	// HasSimilarID is set if another store's id differs only in letter case, punctuation or leading zeros. A gateway's
+	// catalog has no other store, so only this tells an import that the spelling of the id matters.
+	HasSimilarID bool `json:"has_similar_id,omitempty"`
 	// GatewayHosts lists the names and IP addresses under which tills reach the gateway over TLS.
 	GatewayHosts []string `json:"gateway_hosts,omitempty"`
 	// Attributes maps a name, such as format or banner, to the store's value.

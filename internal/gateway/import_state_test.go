@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/knownbug"
 )
 
@@ -65,5 +66,25 @@ func TestImportedCurrencyIsVerifiedOnlyUnderTheSameChainCurrency(t *testing.T) {
 			t.Errorf("under the chain's currency %q, isFlagged is %t for $ and %t for JPY",
 				chainCurrency, s.isFlagged(1), s.isFlagged(2))
 		}
+	}
+}
+
+func TestHistoryOfAClosureBetweenDeletedDaysNeedsItsRemoval(t *testing.T) {
+	s := newTestStore(t)
+	s.editStore(func(store *chain.Store) {
+		store.Closures = []cell.DayRange{{First: getTestDay(1), Last: getTestDay(2)}}
+	})
+	s.tradeOnDay(0)
+	for offset := 3; offset < 40; offset++ {
+		s.tradeOnDay(offset)
+	}
+	s.requireDeleted("d3-0")
+	sale := newSale("closed", 2*oneDay+time.Hour, 100)
+	if codes := s.sendForCodes(true, sale); codes != CodeTooOld {
+		t.Errorf("the sale of the closure gets the codes %q, expected %q", codes, CodeTooOld)
+	}
+	s.editStore(func(store *chain.Store) { store.Closures = nil })
+	if codes := s.sendForCodes(true, sale); codes != "" {
+		t.Errorf("the sale of the former closure gets the codes %q, expected none", codes)
 	}
 }

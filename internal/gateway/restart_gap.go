@@ -38,13 +38,13 @@ func (g *Gateway) AddRestartGap() error {
 }
 
 // markImportableDays makes unverified each day from first to last of which another disk may have accepted history. It
-// has refused that of a day with deleted raw data, so an ordinary store gets almost no such mark.
+// has refused that of a day with deleted raw data, and of a closure after one, so an ordinary store gets almost no such
+// mark.
 func (e *engine) markImportableDays(first, last cell.Day) {
 	var days daySet
 	for day := first; day <= last; day++ {
 		_, dayEnd := e.store.Calendar.GetDayBounds(day)
-		isUntraded := !e.store.IsTradingDay(day) && e.state.Activity[day] == nil
-		if !isUntraded && !e.isRawDataDeleted(day, dayEnd.Unix()-1) {
+		if !e.isExpiredClosure(day) && !e.isRawDataDeleted(day, dayEnd.Unix()-1) {
 			days.add(day, day)
 		}
 	}
@@ -52,6 +52,19 @@ func (e *engine) markImportableDays(first, last cell.Day) {
 	e.state.VerifiedDays.removeAll(days)
 	e.state.UnverifiedDays.addAll(days)
 	e.markOutsideLanes(days)
+}
+
+// isExpiredClosure reports whether day is a closure without a transaction, between days whose raw data is deleted.
+func (e *engine) isExpiredClosure(day cell.Day) bool {
+	isUntraded := func(day cell.Day) bool { return !e.store.IsTradingDay(day) && e.state.Activity[day] == nil }
+	if day >= e.getDay(e.state.DeletedThrough) || !isUntraded(day) {
+		return false
+	}
+	for first := e.getDay(e.builder.recordingSince); day > first && isUntraded(day); {
+		day--
+	}
+	_, isDeleted := e.state.Deleted[day]
+	return isDeleted
 }
 
 // SaveCentralLoss implements uplink.CentralLossStore.

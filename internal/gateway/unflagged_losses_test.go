@@ -15,9 +15,6 @@ import (
 )
 
 func TestRestoreOfBothTiersFlagsALostImportIntoAClosure(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact without its imported sales`) {
-		return
-	}
 	s := newTestStore(t)
 	s.editStore(func(store *chain.Store) {
 		store.Closures = []cell.DayRange{{First: getTestDay(1), Last: getTestDay(1)}}

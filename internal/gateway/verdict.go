@@ -169,6 +169,9 @@ func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arriv
 			"the raw data of %s has been released and deleted, so a repeated transaction could not be recognized", added.Day)
 		rejected.isOfDeletedDay = true
 		return rejected
+	case arrived.mayBeOfAnyAge() && !arrived.isFromLane && e.isExpiredClosure(added.Day):
+		return newRejection(CodeTooOld, "%s is a closure between days whose raw data is deleted, so a restore would not "+
+			"flag the loss of its sales; remove the closure from the chain file, and send them again", added.Day)
 	}
 	return nil
 }

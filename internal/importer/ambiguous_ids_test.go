@@ -4,15 +4,11 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain/chainfile"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 // The chain has the stores "10" and "010". The catalog of a store has no other store's id.
 func TestExportOfASimilarlyNamedStoreAddsNoSales(t *testing.T) {
-	if knownbug.ExpectFailure(t, `store 10 has 500 cents of store 010`) {
-		return
-	}
 	file := simulate.NewChain(simulate.Options{}).BuildFile()
 	file.Aggregators = []chainfile.FileAggregator{
 		{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"},
@@ -26,4 +22,7 @@ func TestExportOfASimilarlyNamedStoreAddsNoSales(t *testing.T) {
 	if cents := must(s.gateway.GetTotals(t.Context())).Recorded.SalesCents; cents != 0 {
 		t.Errorf("store 10 has %d cents of store 010, expected 0; the import returned %v", cents, err)
 	}
+	mapping := readSample("cases/till.yaml") + "  store: Extra\n"
+	s.checkImport("500", "", mapping, flagHeader+expandRows("B:milk,1,5.00,sale,10|"))
+	s.checkImport("800", "", mapping+`stores: {"0010": "10"}`, flagHeader+expandRows("A:milk,1,3.00,sale,0010|"))
 }

@@ -48,6 +48,12 @@ func TestRepeatedItemWithItsNegativeRowIsRejected(t *testing.T) {
 	checkFiles(t, "{0 0 0 0 0}", "amount of 0, alone or together", mapping, expandRows("H|A:milk,1,3.00,|"+pair+pair))
 }
 
+func TestJoinedRowsBesideADiscountAddNoUnits(t *testing.T) {
+	const repeated = "A:milk,1,3.00,sale,5.00|A:bread,1,2.00,sale,5.00|"
+	checkFiles(t, "{200 1 0 0 1}", "repeated", readSample("cases/till.yaml")+"  subtotal: Extra\nwrites_equal_rows: true",
+		flagHeader+expandRows(repeated+repeated+"B:milk,1,3.00,sale,2.00|"))
+}
+
 func TestJoinedRowBesideADiscountAddsNoUnit(t *testing.T) {
 	if knownbug.ExpectFailure(t, `got \{500 3 0 0 2\}`) {
 		return

@@ -39,6 +39,7 @@ func checkOwnStoreValues(s *mapping.Settings, sources []*receipt.Source) error {
 
 // checkStoreSpellings fails if a value that the mapping does not list is taken for this store, and another spelling of
 // it is in the files or is mapped to another store. A bundle has no other store's id, so the two can be two stores.
+// Beside a store with a similar id, the value must be this store's exact id.
 func checkStoreSpellings(s *mapping.Settings, sources []*receipt.Source) error {
 	spellings := map[string]bool{}
 	for value, id := range s.Mapping.Stores {
@@ -53,6 +54,10 @@ func checkStoreSpellings(s *mapping.Settings, sources []*receipt.Source) error {
 	for _, value := range values {
 		if !spellings[value] || s.Mapping.Stores[value] != "" {
 			continue
+		}
+		if s.Store.HasSimilarID && value != s.Store.ID && value != "" {
+			return fmt.Errorf("the store value %.40q can be %q or another store with a similar id; add it to stores in "+
+				"the mapping, with the chain's id of its store", value, s.Store.ID)
 		}
 		for _, other := range values {
 			if other != value && mapping.NormalizeCode(other) == mapping.NormalizeCode(value) {
@@ -108,8 +113,8 @@ func (i *Import) checkChainCurrency() error {
 	if len(marks) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the amounts are in %s and the chain file names no currency, so other stores' can differ; "+
-		"add a line such as currency: USD to the chain file, and run storesum cluster apply", marks[0])
+	return fmt.Errorf("the amounts are in %s and the chain file names no currency, so their days cannot be "+
+		"verified; add a line such as currency: USD to the chain file, and run storesum cluster apply", marks[0])
 }
 
 // checkTaxFlags judges the flags of all files together, since a file of one transaction can have only zero-rated items.

@@ -4,5 +4,5 @@
 - **Symptom.** A day of which it had only rejected a sale stayed exact.
 - **Cause.** Its report covered cells and unreleased sales.
 - **Fix.** It also covers the rejection gaps that its last acked version lacked.
-- **Left out.** Dates outside the correction window. A report is one range, which a till with a reset clock would stretch over decades. The day of arrival is reported, but rejected history has none.
+- **Left out.** Future dates, and [at first](fenced-gateway-omits-rejected-history.md) all before the correction window.
 - **Test.** `uplink.TestFencedGatewayReportsItsUnackedRejections`

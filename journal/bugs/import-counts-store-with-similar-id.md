@@ -6,6 +6,6 @@
 
 **Cause.** Store values were compared without case and leading zeros, and a bundle has no other store's id. The mapping could not list both spellings.
 
-**Fix.** Two spellings of this store stop the import until `stores` lists both, and an exact key wins. A file that has only the other store's spelling still passes for this store's, since a spreadsheet removes zeros too.
+**Fix.** Two spellings of this store stop the import until `stores` lists both, and an exact key wins. A file that has only the other store's spelling needed [a mark in the catalog](export-of-a-similarly-named-store.md).
 
 **Tests.** `importer.TestStoreValuesThatDifferInZerosOrCaseNeedTheMapping`.

@@ -7,3 +7,4 @@
 - **Rejected or failed.** Treating all totals of 0.5.0 as asserted: its state does not tell the two apart, so an incomplete file could replace the tills' totals and make its day exact.
 - **Test.** `importer.TestMismatchOfAssertedSumsQuotesOnlyTheDifference`
 - **Open.** Such a day needs `--totals`: `gateway.TestTrustedImportReplacesTheSumsThatAnEarlierReleaseAsserted`.
+- **Why it remains.** Under 0.5.0, `--trust-files` and `--totals` with the same four figures send the same requests, and leave the same directory. A fuller trusted file must replace the first, and must not replace the second: it may be the fuller one because it has receipts twice. So both get the flag, and nothing is lost. Replacing only sums that agreed at the upgrade has the same two histories.

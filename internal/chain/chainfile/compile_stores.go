@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
@@ -19,6 +20,10 @@ func (c *compiler) compileStores() {
 		catalog.Regions[code] = region
 	}
 	isListed, isRenamed := map[chain.StoreCode]bool{}, c.listRenamedRegions()
+	idCounts := map[string]int{}
+	for _, entry := range c.file.Stores {
+		idCounts[simplifyID(entry.ID)]++
+	}
 	for _, entry := range c.file.Stores {
 		code := allocateCode(&catalog.Stores, c.index.Stores, entry.ID)
 		store := &catalog.Stores[code]
@@ -52,6 +57,7 @@ func (c *compiler) compileStores() {
 			TillsRetry:      *cmp.Or(entry.TillsRetry, &c.file.TillsRetry),
 			Lanes:           lanes,
 			LaneEdits:       store.LaneEdits,
+			HasSimilarID:    idCounts[simplifyID(entry.ID)] > 1,
 		}
 		isListed[code] = true
 	}
@@ -73,6 +79,12 @@ func (c *compiler) compileStores() {
 			}
 		}
 	}
+}
+
+// simplifyID removes at least what an import ignores when it compares the store values of a file with id.
+func simplifyID(id string) string {
+	isSeparator := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
+	return strings.TrimLeft(strings.Join(strings.FieldsFunc(strings.ToLower(id), isSeparator), " "), "0 ")
 }
 
 // parseOptionalDay takes a validated date, and returns nil for the empty string.

@@ -5,15 +5,11 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/crdt/crdttest"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 // An import's line of day 60 is rejected on day 100. The correction window starts on day 70.
 func TestFencedGatewayReportsRejectedHistoryBeforeTheWindow(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the fenced days are 100 to 100, expected 60 to 100`) {
-		return
-	}
 	source := &rejectingSource{Source: &crdttest.Source{}}
 	releaseSale(source.Source, 60, 500)
 	protocol := NewProtocol(0, source, 1)

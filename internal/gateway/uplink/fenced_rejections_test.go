@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// rejectingSource lists rejectedDays as gaps, on day 100 with a correction window of 30 days.
+// rejectingSource lists rejectedDays as gaps, on day 100 with a correction window of 30 days. It records since day 50.
 type rejectingSource struct {
 	*crdttest.Source
 	rejectedDays []int32
@@ -17,6 +17,7 @@ type rejectingSource struct {
 func (s *rejectingSource) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error) {
 	delta, err := s.Source.ReadDelta(fromVersion, manifest)
 	delta.Summary.ReleasedThrough, delta.Summary.RevisableSince = 100*daySeconds, 70
+	delta.Summary.RecordingSince = 50 * daySeconds
 	for _, day := range s.rejectedDays {
 		gap := &wire.Gap{First: day, Last: day, Reason: wire.Gap_REJECTED_TRANSACTIONS}
 		delta.Summary.Gaps = append(delta.Summary.Gaps, gap)

@@ -4,6 +4,7 @@ package csvfile
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/storesum/storesum/internal/importer/mapping"
 )
@@ -79,8 +80,10 @@ func (e *csvExport) rejectFreeRepeats() {
 
 // rejectLoneDiscounts rejects the receipts that are copies of rows that reach the subtotal, if the file shows no other
 // discount that only a subtotal states. The mapping lets equal rows count, but the till's sums say that these do not.
+// Beside such a discount only a single repeated row counts, since no offer repeats a sequence of items.
 func (e *csvExport) rejectLoneDiscounts(voidStyle string) {
 	var copies []*csvReceipt
+	hasOtherDiscount := false
 	for _, c := range e.receipts {
 		_, hasSubtotal := c.totals[mapping.ColumnSubtotal]
 		if !hasSubtotal || c.Err != nil || c.hasLineNumbers() || c.IsExchange() {
@@ -93,9 +96,10 @@ func (e *csvExport) rejectLoneDiscounts(voidStyle string) {
 		case copyCount > 1 && itemCents == int64(copyCount)*(subtotalCents+discountCents):
 			copies = append(copies, c)
 		default:
-			return
+			hasOtherDiscount = true
 		}
 	}
+	copies = slices.DeleteFunc(copies, func(c *csvReceipt) bool { return hasOtherDiscount && c.getCopyLength() == 1 })
 	// A join repeats few receipts, and an offer many.
 	for index := 0; index < len(copies) && len(copies) < MinOverlapLength; index++ {
 		copies[index].SetError(errLoneDiscount)
