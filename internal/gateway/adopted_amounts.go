@@ -68,21 +68,21 @@ func (e *engine) matchAdoptedAmounts(r, sale *link.Record) error {
 		current.AddNewSale(r.Day)
 	case !current.mayHold(r) || r.IsUndo || r.IsCopy && !r.ReplacesLost:
 	case r.Kind == link.KindReturn || r.Kind == link.KindReturnVoid || r.HasOwnLines():
-		current.AddPossibleRefund(r.Day, r.SumLines().Cents, false)
+		current.AddPossibleRefund(r.Day, r.SumLines(), false)
 	case r.Kind == link.KindCancellation:
-		current.AddPossibleRefund(r.Day, r.SumLines().Cents, true)
+		current.AddPossibleRefund(r.Day, r.SumLines(), true)
 	case len(r.Lines) > 0: // It refunded its whole sale until the returns of that arrived.
 		cents := r.SumLines().Cents
 		if sale != nil {
 			cents = max(cents, sale.SumLines().Cents)
 		}
-		current.AddPossibleRefund(r.Day, cents, false)
+		current.AddPossibleRefund(r.Day, basket.Amount{Cents: cents}, false)
 	default: // It may have been a refund before its original, or an earlier void of that, arrived.
 		original, err := e.links.FindOriginal(r.OriginalID)
 		if original == nil {
 			return err
 		}
-		current.AddPossibleRefund(r.Day, original.SumLines().Cents, original.Kind == link.KindSale && original.Day == r.Day)
+		current.AddPossibleRefund(r.Day, original.SumLines(), original.Kind == link.KindSale && original.Day == r.Day)
 	}
 	return nil
 }

@@ -18,6 +18,8 @@ const (
 	maxComparedConflictCount = 16
 	// maxRemovedConflictIDCount bounds rejectedList.RemovedConflicts.
 	maxRemovedConflictIDCount = 1 << 16
+	// maxLoggedConflictCount keeps rejectedChanges.Conflicts within one log record.
+	maxLoggedConflictCount = 1024
 )
 
 // conflictRange stands for the removed conflicts past those limits, of all ids whose hashes have the same low 16 bits.
@@ -38,11 +40,25 @@ func (e *RejectedEntry) isVoidableConflict() bool {
 	return e.Code == CodeConflict && e.Transaction != nil && e.Transaction.Type != pos.Void
 }
 
+// conflictTime is what a void needs of one conflict. Its times are in Unix seconds.
+type conflictTime struct {
+	IDHash     uint64 `json:"id_hash"`
+	Time       int64  `json:"time"`
+	RejectedAt int64  `json:"rejected_at"`
+}
+
+func (e *RejectedEntry) getConflictTime() conflictTime {
+	return conflictTime{link.HashID(e.ID), e.Transaction.Time.Unix(), e.RejectedAt.Unix()}
+}
+
 func (l *rejectedList) addRemovedConflict(entry *RejectedEntry) {
-	if !entry.isVoidableConflict() {
-		return
+	if entry.isVoidableConflict() {
+		l.addConflictTime(entry.getConflictTime())
 	}
-	idHash, unixTime, rejectedAt := link.HashID(entry.ID), entry.Transaction.Time.Unix(), entry.RejectedAt.Unix()
+}
+
+func (l *rejectedList) addConflictTime(conflict conflictTime) {
+	idHash, unixTime, rejectedAt := conflict.IDHash, conflict.Time, conflict.RejectedAt
 	removed, isListed := l.RemovedConflicts[idHash]
 	switch hasEntry := isListed || len(l.RemovedConflicts) < maxRemovedConflictIDCount; {
 	case slices.Contains(removed.Times, unixTime):

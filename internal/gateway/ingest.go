@@ -44,7 +44,8 @@ type batch struct {
 	prepared []preparedLine
 	preparer *preparer
 	// isResubmission is set if the lines' numbers are sequences in the rejected list.
-	isResubmission bool
+	// isRetry is set if the gateway resubmits them itself.
+	isResubmission, isRetry bool
 	// idSuffixes has, by line number, what to append to the id of a resubmitted conflict.
 	idSuffixes map[int]string
 	// lane is nil unless the batch is an outbox's. isReplay is set if that is sending all its lines again.
@@ -163,6 +164,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			e.rejected.resolveEntry(int64(line.Number))
 		}
 		unblockedVoids = append(unblockedVoids, e.rejected.takeWaitingVoids(saved.ID)...)
+		unblockedVoids = append(unblockedVoids, e.rejected.takeWaitingVoids(e.trimReuseSuffix(saved))...)
 		// Log damage can keep a transaction and lose the records that follow from it. Any other duplicate changes no link.
 		if saved != &scratch && e.state.Recovery.IsProven(e.getDay(saved.Time)) {
 			continue
@@ -184,6 +186,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 	if err != nil {
 		return nil, err
 	}
+	voids.isRetry = true
 	voidedIDs, err := e.ingestBatch(voids, reading)
 	return append(linkedIDs, voidedIDs...), err
 }
@@ -241,6 +244,9 @@ func (e *engine) ingestLine(
 	if originalErr != nil {
 		return nil, originalErr
 	}
+	if err := e.checkDistantOriginal(added, arrived); err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(e.checkVoidOfSplitReceipt(added), e.checkLinks(added)); err != nil {
 		return nil, err
 	}
@@ -252,7 +258,10 @@ func (e *engine) ingestLine(
 	if arrived.isHistory && !arrived.isFromLane && isEarliest && added.Day != e.getDay(e.builder.recordingSince) {
 		e.extendRecordingToDay(added.Day) // An export has whole days.
 	}
-	return added, e.appendRecord(added)
+	if err := e.appendRecord(added); err != nil {
+		return nil, err
+	}
+	return added, e.linkOvertakingReturns(added)
 }
 
 // getMagnitudeLimit returns the largest magnitude of a new transaction. The magnitude so far includes the withheld

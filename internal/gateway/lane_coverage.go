@@ -102,6 +102,7 @@ func (e *engine) refreshLaneCoverage() {
 		return
 	}
 	e.uncoverPendingDays()
+	e.noteEndedLanes()
 	maps.DeleteFunc(e.state.Lanes.ClearedThrough, func(day cell.Day, since int64) bool {
 		return day < e.getDay(through) && (e.state.Lanes.CoveredDays.contains(day) || e.isCoveredBetween(day, since, through))
 	})

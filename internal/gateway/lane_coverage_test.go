@@ -38,8 +38,8 @@ func TestRefundOfASaleThatALaneLacksIsUnverified(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSyncedLaneStore(t)
-			s.b.since = saleTime + time.Hour // Its outbox was lost.
-			s.b.lines, s.b.id = nil, "new"
+			downSince := testStart.Add(saleTime)
+			s.b.downtimes = []lane.Span{{Since: downSince.UnixMilli(), Through: downSince.Add(time.Hour).UnixMilli()}}
 			s.tradeInBothLanes(refundTime)
 			s.sendThrough(s.a, refund)
 			s.reportUntil(3*oneDay+7*time.Hour, s.a, s.b)

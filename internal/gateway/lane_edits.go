@@ -69,6 +69,7 @@ func (e *engine) applyLaneEdit(previous, next []chain.Lane, recordingSince int64
 func (e *engine) removeLaneFromDay(id string, day cell.Day, start, end time.Time) {
 	lanes := &e.state.Lanes
 	lanes.Edits.Days.add(day, day)
+	e.noteAbandonedTime(id, day)
 	if !lanes.CoveredDays.contains(day) && !lanes.Cursors[id].Covers(start, end) && e.needsLaneEvidence(day) {
 		lanes.Edits.MissingDays.add(day, day)
 		e.builder.gaps[wire.Gap_MISSING_LANE].add(day, day)

@@ -15,19 +15,45 @@ import (
 type laneLosses struct {
 	// Flagged has, by lane, the losses of its cursor whose days are flagged.
 	Flagged map[string][]lane.Span `json:"flagged,omitempty"`
-	// Unreported are losses that no relay has reported, and whose days are not flagged yet.
+	// Unreported are losses that no lane has reported, and whose days are not flagged yet.
 	Unreported []lane.Span `json:"unreported,omitempty"`
 }
 
-// noteReplacedOutbox precedes the batch of header. A relay without a peer knows nothing of its lost outbox, and only
-// begins its claims after the end of cursor.
+// noteReplacedOutbox precedes the batch of header. A till, or a relay without a peer, knows nothing of its lost outbox,
+// and only begins its claims after the end of cursor.
 func (e *engine) noteReplacedOutbox(cursor lane.Cursor, header lane.Header) {
-	through := cursor.GetThrough()
-	if header.CopyCount != 0 && !through.IsZero() && through.Before(header.Since.Truncate(time.Millisecond)) {
-		losses := &e.state.Lanes.Losses
-		hole := lane.Span{Since: through.UnixMilli(), Through: header.Since.UnixMilli()}
-		losses.Unreported, e.needsCheckpoint = lane.JoinSpans(append(losses.Unreported, hole), lane.MaxExceptCount), true
+	if through := cursor.GetThrough(); !through.IsZero() && through.Before(header.Since.Truncate(time.Millisecond)) {
+		e.addUnreportedLoss(through, header.Since)
 	}
+}
+
+// noteAbandonedTime follows the end of the lane id, which was expected on day. No gap waits for it any more, so the
+// time of day after its last claim is a loss. An earlier hole in its claims has been judged.
+func (e *engine) noteAbandonedTime(id string, day cell.Day) {
+	start, end := e.store.Calendar.GetDayBounds(day)
+	through, end := e.state.Lanes.Cursors[id].GetThrough(), minTime(end, e.clock.now)
+	if through.Before(end) && !e.state.Lanes.CoveredDays.contains(day) && (!through.IsZero() || e.needsLaneEvidence(day)) {
+		e.addUnreportedLoss(maxTime(start, through), end)
+	}
+}
+
+// noteEndedLanes follows each release. A lane has one more day after its last to report that.
+func (e *engine) noteEndedLanes() {
+	previousDay, openDay := e.getDay(e.summary.ReleasedThrough), e.getDay(e.builder.releasedThrough)
+	for _, listed := range e.store.Lanes {
+		if e.summary.ReleasedThrough == 0 || listed.To == nil || *listed.To+1 < previousDay || *listed.To+1 >= openDay {
+			continue
+		}
+		first := max(e.getDay(e.builder.recordingSince), e.getReplayStart())
+		for day := *listed.To; day >= first && listed.IsExpected(day); day-- {
+			e.noteAbandonedTime(listed.ID, day)
+		}
+	}
+}
+
+func (e *engine) addUnreportedLoss(since, through time.Time) {
+	losses, span := &e.state.Lanes.Losses, lane.Span{Since: since.UnixMilli(), Through: through.UnixMilli()}
+	losses.Unreported, e.needsCheckpoint = lane.JoinSpans(append(losses.Unreported, span), lane.MaxExceptCount), true
 }
 
 // noteClosedLosses precedes the batch of header. A relay of protocol version 1 reported a loss only as a hole in its

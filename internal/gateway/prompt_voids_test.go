@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -19,11 +18,7 @@ func TestTakeoverKeepsARefundedVoidARefund(t *testing.T) {
 	requireBookingAfterTakeover(t, newReturn("late", "", voidedSaleTime, 40))
 }
 
-// No sum of the adopted cells then equals one of the log, so the replay's booking counts.
 func TestTakeoverKeepsARefundedVoidBesideNewSalesAndRefunds(t *testing.T) {
-	if knownbug.ExpectFailure(t, `RefundCents:40 .* after the takeover, expected .*RefundCents:644 `) {
-		return
-	}
 	late := append(newSales("late", 12, voidedSaleTime), newReturn("late", "", voidedSaleTime, 40))
 	requireBookingAfterTakeover(t, late...)
 }

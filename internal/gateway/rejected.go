@@ -53,6 +53,8 @@ type rejectedList struct {
 type rejectedChanges struct {
 	Added    []RejectedEntry `json:"added,omitempty"`
 	Resolved []int64         `json:"resolved,omitempty"`
+	// Conflicts stand for the conflicts that only a snapshot has.
+	Conflicts []conflictTime `json:"conflicts,omitempty"`
 	// WithheldDays belongs to logWithheldDays.
 	WithheldDays daySet `json:"withheld_days,omitempty"`
 }
@@ -163,6 +165,8 @@ func (l *rejectedList) numberEntry(entry RejectedEntry, windowDays int) {
 	}
 	if !l.needsSnapshot || entry.isWaitingVoid() {
 		l.changes.Added = append(l.changes.Added, entry)
+	} else if entry.isVoidableConflict() {
+		l.changes.Conflicts = append(l.changes.Conflicts, entry.getConflictTime())
 	}
 }
 
@@ -244,16 +248,21 @@ func (l *rejectedList) logChanges(log *txlog.Log) bool {
 	changes := l.changes
 	l.changes = rejectedChanges{}
 	l.removeSequences(changes.Resolved)
-	if len(changes.Added)+len(changes.Resolved) == 0 {
+	if len(changes.Added)+len(changes.Resolved)+len(changes.Conflicts) == 0 {
 		return l.needsSnapshot
 	}
 	if l.needsSnapshot || !l.hasFile || !changes.appendTo(log) {
 		l.needsSnapshot = true
-		// A waiting void is no gap, so the log keeps it for the case that the file is lost.
+		// No gap stands for a waiting void or for the void of a conflict, so the log keeps both in case the file is lost.
 		for _, entry := range changes.Added {
 			if entry.isWaitingVoid() && l.getEntry(entry.Sequence) != nil {
 				rejectedChanges{Added: []RejectedEntry{entry}}.appendTo(log)
+			} else if entry.isVoidableConflict() {
+				changes.Conflicts = append(changes.Conflicts, entry.getConflictTime())
 			}
+		}
+		for conflicts := range slices.Chunk(changes.Conflicts, maxLoggedConflictCount) {
+			rejectedChanges{Conflicts: conflicts}.appendTo(log)
 		}
 	}
 	return true
@@ -270,7 +279,8 @@ func (c rejectedChanges) appendTo(log *txlog.Log) bool {
 }
 
 // replayChanges applies the payload of a KindRejections record. One that precedes the checkpoint is in the file. If
-// that is lost, only its waiting voids are recovered, since the log lacks the clearings that removed other entries.
+// that is lost, only its waiting voids and the times of its conflicts are recovered, since the log lacks the clearings
+// that removed other entries.
 func (e *engine) replayChanges(payload []byte, precedesCheckpoint bool) error {
 	l := e.rejected
 	if precedesCheckpoint && l.hasFile {
@@ -283,6 +293,13 @@ func (e *engine) replayChanges(payload []byte, precedesCheckpoint bool) error {
 	for _, entry := range changes.Added {
 		if entry.Sequence > l.LastSequence && (!precedesCheckpoint || entry.isWaitingVoid()) {
 			l.appendEntry(entry)
+		} else if !l.hasFile {
+			l.addRemovedConflict(&entry)
+		}
+	}
+	for _, conflict := range changes.Conflicts {
+		if !l.hasFile {
+			l.addConflictTime(conflict)
 		}
 	}
 	l.removeSequences(changes.Resolved)

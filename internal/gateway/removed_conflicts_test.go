@@ -43,3 +43,23 @@ func TestVoidOfARemovedConflictBeyondTheLimitOfItsIDKeepsTheOwner(t *testing.T) 
 	s.settle()
 	s.requireRecordedNet(50000)
 }
+
+func TestVoidOfAConflictKeepsTheFirstSaleAfterDamageToTheRejectedList(t *testing.T) {
+	const reuseTime = 2*oneDay + time.Hour
+	for _, hasEarlierEntry := range []bool{false, true} { // Only the first entry goes into a snapshot.
+		s := newTestStore(t)
+		s.send(newSale("reused", time.Hour, 50000))
+		s.advanceTo(reuseTime)
+		if hasEarlierEntry {
+			s.sendForCodes(false, newSale("misdated", 9*oneDay, 100))
+		}
+		s.sendForCodes(false, newSale("reused", reuseTime, 700))
+		s.settle()
+		files := s.disk.CopyFiles()
+		files[rejectedName][len(files[rejectedName])/2] ^= 1
+		s.restart(files)
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		s.sendForCodes(false, newVoid("void", "reused", reuseTime))
+		s.requireRecordedNet(50000)
+	}
+}

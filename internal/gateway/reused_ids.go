@@ -32,16 +32,16 @@ func (s *session) mayBeSameTransaction(r *link.Record, instant time.Time) bool {
 }
 
 // findReuseSuffix returns the suffix for transaction, whose id is taken, or "" if it is a conflict. It also is one if
-// a refund that means it has arrived first, since that is linked to another owner or to none.
+// a void that means it has been saved first, as a refund of its own lines.
 func (e *engine) findReuseSuffix(transaction *pos.Transaction) (string, error) {
 	owners, err := e.links.ListOwners(transaction.ID)
 	isNear := func(r *link.Record) bool { return e.mayBeSameTransaction(r, transaction.Time) }
 	if err != nil || slices.ContainsFunc(owners, isNear) {
 		return "", err
 	}
-	refundTimes, err := e.links.ListRefundTimes(transaction.ID)
+	voids, err := e.links.FindVoidRecords(transaction.ID)
 	first, last := transaction.Time.Add(-maxFutureTime).Unix(), transaction.Time.Add(e.getWindow()).Unix()
-	if err != nil || slices.ContainsFunc(refundTimes, func(t int64) bool { return first <= t && t <= last }) {
+	if err != nil || slices.ContainsFunc(voids, func(r *link.Record) bool { return first <= r.Time && r.Time <= last }) {
 		return "", err
 	}
 	return e.formatReuseSuffix(transaction.Time.Unix()), nil
@@ -73,4 +73,29 @@ func (e *engine) findMeantOriginal(refund *pos.Transaction, instant time.Time) (
 		return meantID, rejected
 	}
 	return meantID, nil
+}
+
+// checkDistantOriginal makes void wait if its original is so old that the void may mean a later owner of that id, which
+// another lane has yet to deliver. Only an operator's resubmission applies it to the old one.
+func (e *engine) checkDistantOriginal(void *link.Record, arrived *arrival) error {
+	if void.Kind != link.KindVoid || arrived.isResubmitted || !e.hasLanes(void.Day) {
+		return nil
+	}
+	original, err := e.links.FindOriginal(void.OriginalID)
+	if original == nil || original.Time > void.Time || e.mayBeSameTransaction(original, time.Unix(void.Time, 0)) {
+		return err
+	}
+	rejected := newRejection(CodeInvalid, "original_id %q of the void is a transaction of %s, before the correction "+
+		"window; the void takes effect when a later one with that id arrives, or when it is resubmitted",
+		e.trimReuseSuffix(original), original.Day)
+	rejected.originalDay = original.Day
+	return rejected
+}
+
+// linkOvertakingReturns follows the saving of added. If that reuses an id, its returns may have arrived first.
+func (e *engine) linkOvertakingReturns(added *link.Record) error {
+	if added.Kind != link.KindSale || !e.hasReuseSuffix(added) {
+		return nil
+	}
+	return e.links.MoveReturns(added)
 }

@@ -55,7 +55,6 @@ func TestReusedIDIsAConflictIfItsRefundsAreAmbiguous(t *testing.T) {
 	const reuseTime = 40*oneDay + 9*time.Hour
 	reused := newSale("wrapped", reuseTime, 700)
 	for name, transactions := range map[string][]simulate.Transaction{
-		"return before the sale":     {newReturn("refund", "wrapped", reuseTime+time.Hour, 700), reused},
 		"void dated before the sale": {reused, newVoid("refund", "wrapped", reuseTime-time.Minute)},
 		"other content":              {reused, newSale("wrapped", reuseTime, 800)},
 	} {

@@ -3,7 +3,6 @@ package gateway
 // Open bugs that leave a day wrong and without a flag.
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -36,33 +35,5 @@ func TestRestoreOfBothTiersFlagsALostImportIntoAClosure(t *testing.T) {
 	s.settle()
 	if !s.isFlagged(1) {
 		t.Error("day 1 is exact without its imported sales")
-	}
-}
-
-// An earlier release marked no import, so the returns are sent through a lane, which then forgets them. The takeover
-// precedes the close of their day.
-func TestCancellationDoesNotStandForAckedRefundsThatNoOutboxHas(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the central refunds are 0 cents and isFlagged\(1\)=false`) {
-		return
-	}
-	s := newSyncedLaneStore(t)
-	const saleTime = oneDay + 11*time.Hour
-	s.b.lines = append(s.b.lines, newSale("cancelled", saleTime, 5000), newVoid("void", "cancelled", saleTime))
-	retained, returns := slices.Clone(s.a.lines), newDeskReturns("a33h0m0s", saleTime)
-	s.a.lines = append(s.a.lines, returns...)
-	s.tradeInBothLanes(saleTime)
-	s.settle()
-	s.syncAsNewProcess()
-	if cents := s.sumCentral(cell.ViewPartition).RefundCents; cents != 1200 {
-		t.Fatalf("the acked refunds are %d cents, expected 1200", cents)
-	}
-	s.a.lines = slices.Concat(retained, s.a.lines[len(retained)+len(returns):])
-
-	s.takeOverAt(oneDay + 14*time.Hour)
-	s.tradeInBothLanes(2*oneDay + 9*time.Hour)
-	s.settle()
-	s.syncAsNewProcess()
-	if cents := s.sumCentral(cell.ViewPartition).RefundCents; cents != 1200 && !s.isFlagged(1) {
-		t.Errorf("the central refunds are %d cents and isFlagged(1)=false, expected 1200 or a flag", cents)
 	}
 }

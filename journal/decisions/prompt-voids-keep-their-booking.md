@@ -15,5 +15,7 @@ The first version also ran on a partial replay, where a cancelled sale stood for
 
 The checkpoint keeps one amount for each such void in the balance, until its raw data is deleted.
 
-Not solved: a day that gains both sales and refunds in the recovery, and one with more rebooked voids than the search reaches. Those get the booking of the replay, as before. The first is usually the day of the loss, which had not been exact.
-`gateway.TestTakeoverKeepsARefundedVoidBesideNewSalesAndRefunds` shows it. The footfall of each hourly cell would narrow the search to single hours.
+A day that gains both sales and refunds in the recovery has no equal sum. The search then also tries each refund of the log as a new one (`gateway.TestTakeoverKeepsARefundedVoidBesideNewSalesAndRefunds`).
+Among many terms some subset matches by chance, and would rebook voids in ordinary takeovers. So with over 14 terms it runs only if the day's sales or refunds would otherwise fall.
+
+Not solved: such a larger day whose late sales and late refunds both exceed its refunded voids, and one with more rebooked voids than the search reaches. Those get the booking of the replay, which is a right answer too.

@@ -93,6 +93,9 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 	for _, g := range l.Groups {
 		r.applyEvidence(g)
 		r.rebookVoids(g)
+		if g.isProven() {
+			r.forgetRefundAmounts(g)
+		}
 	}
 	r.wholeSince = max(l.FindLastUnprovenDay()+1, l.LinkableSince)
 	r.flagDependentDays()
@@ -135,6 +138,9 @@ func (r *reconciliation) applyDeletions() {
 			}
 			if len(g.PromptVoids)+len(g.NegativeEffects) > 0 && r.isDeleted(day) {
 				g.PromptVoids, g.NegativeEffects, r.hasChanged = nil, nil, true
+			}
+			if r.isDeleted(day) {
+				r.forgetRefundAmounts(g)
 			}
 		}
 	}
@@ -182,9 +188,15 @@ func (r *reconciliation) flagDependentDays() {
 	}
 }
 
-// isKnown reports whether the log determines every measure of g. A refund of any later day can revise it.
+// refundLeadDays is how many business days a refund can precede its sale: 24 hours, across a day of 23.
+const refundLeadDays = 2
+
+// isKnown reports whether the log determines every measure of g. A refund of any later day can revise it. So can one
+// that a slow till has dated just before it, for which a refund of the cells that the log lacks is evidence.
 func (r *reconciliation) isKnown(g *group) bool {
-	return g.Days[0] >= max(r.wholeSince, r.correctableSince) && r.isFinal(g) &&
+	mayLackEarlyRefund := r.wholeSince > 0 && g.Days[0] < r.wholeSince+refundLeadDays &&
+		g.Excess.Refunds.Cents < min(g.Excess.Paid.Cents, 0)
+	return g.Days[0] >= max(r.wholeSince, r.correctableSince) && !mayLackEarlyRefund && r.isFinal(g) &&
 		!slices.ContainsFunc(g.Days, r.isDeleted) && !slices.ContainsFunc(g.Days, r.isDependent)
 }
 

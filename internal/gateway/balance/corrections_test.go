@@ -192,6 +192,8 @@ func TestReversibleDayStaysUnverifiedUntilALostReversalReachesIt(t *testing.T) {
 	l.proveDays(6, 7)
 	l.requireResult(Corrections{6: newRefunds(-40, -40)}, 4, 6)
 	l.proveDays(4, 5)
+	l.requireResult(Corrections{}, 4, 6) // The refund may be dated on an unproven day before its sale.
+	l.proveDays(2, 3)
 	l.requireResult(Corrections{4: newRefunds(-40, 0), 6: newRefunds(40, 0)})
 }
 

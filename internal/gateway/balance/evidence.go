@@ -20,6 +20,10 @@ type requirement struct {
 	UnmatchedPaidCents int64 `json:"unmatched_paid_cents,omitempty"`
 	// CancellableCents is the most that the log's voids of same-day sales can have added besides.
 	CancellableCents int64 `json:"cancellable_cents,omitempty"`
+	// CancellableAmounts are those voids, and PaidAmounts the log's refunds paid. Both describe single records, and are
+	// kept only until the group is proven or a record is deleted.
+	CancellableAmounts []basket.Amount `json:"cancellable_amounts,omitempty"`
+	PaidAmounts        []basket.Amount `json:"paid_amounts,omitempty"`
 	// Excess is the effects of the log minus the adopted amounts.
 	Excess Amounts `json:"excess,omitzero"`
 	Shortfall
@@ -73,13 +77,13 @@ func (l *Ledger) RequireRefunds(day cell.Day, cents int64) {
 	l.ensureGroup(day).UnmatchedPaidCents += cents
 }
 
-// AddPossibleRefund records that the adopted cells may have paid cents on day for a record of the log, even if a void
+// AddPossibleRefund records that the adopted cells may have paid amount on day for a record of the log, even if a void
 // has reversed or replaced that refund since. isCancellable is set for the void of a sale of the same day.
-func (l *Ledger) AddPossibleRefund(day cell.Day, cents int64, isCancellable bool) {
-	switch g := l.findGroup(day); {
+func (l *Ledger) AddPossibleRefund(day cell.Day, amount basket.Amount, isCancellable bool) {
+	switch g, cents := l.findGroup(day), amount.Cents; {
 	case g == nil || cents <= 0 || g.UnmatchedPaidCents <= 0:
 	case isCancellable:
-		g.CancellableCents += cents
+		g.CancellableCents, g.CancellableAmounts = g.CancellableCents+cents, append(g.CancellableAmounts, amount)
 	default:
 		g.UnmatchedPaidCents -= cents
 	}
@@ -102,6 +106,9 @@ func (r *reconciliation) applyEvidence(g *group) {
 	remaining := slices.DeleteFunc(slices.Clone(g.UnprovenDays), hasEvidence)
 	if len(remaining) == 0 {
 		g.Shortfall = r.findShortfall(g)
+		if g.Shortfall == (Shortfall{}) && r.needsRefundedVoids(g) && !g.hasRefundedVoids() {
+			g.PaidCents = g.UnmatchedPaidCents
+		}
 	}
 	if g.Shortfall == (Shortfall{}) {
 		g.UnprovenDays, r.hasChanged = remaining, true
@@ -128,4 +135,37 @@ func (r *reconciliation) findShortfall(g *group) Shortfall {
 		paidCents -= g.CancellableCents
 	}
 	return Shortfall{SaleCount: max(saleCount, 0), Sales: sales, PaidCents: max(paidCents, 0)}
+}
+
+// needsRefundedVoids reports whether only lanes prove g, and its refunds paid reach the adopted ones only if those
+// include voids that the log has cancelled.
+func (r *reconciliation) needsRefundedVoids(g *group) bool {
+	return g.UnmatchedPaidCents > 0 && !slices.ContainsFunc(g.Days, func(day cell.Day) bool {
+		facts := r.getFacts(day)
+		return facts.HasTotals || facts.HasUnlinkedVoid
+	})
+}
+
+// hasRefundedVoids reports whether the adopted refunds paid are exactly some of those voids and of the log's refunds. A
+// void is refunded whole, so a larger one explains no smaller amount.
+func (g *group) hasRefundedVoids() bool {
+	var terms []Amounts
+	for _, amount := range g.CancellableAmounts {
+		terms = append(terms, Amounts{Paid: amount})
+	}
+	_, found := findZeroSubset(g.Excess, append(terms, g.listRefundRemovals()...), Amounts.selectPaid)
+	return found
+}
+
+// listRefundRemovals returns, for each refund of the log, what the adopted cells lack if it is new to them.
+func (g *group) listRefundRemovals() (removals []Amounts) {
+	for _, amount := range g.PaidAmounts {
+		removals = append(removals, Amounts{}.Subtract(Amounts{Paid: amount}))
+	}
+	return removals
+}
+
+func (r *reconciliation) forgetRefundAmounts(g *group) {
+	r.hasChanged = r.hasChanged || len(g.CancellableAmounts)+len(g.PaidAmounts) > 0
+	g.CancellableAmounts, g.PaidAmounts = nil, nil
 }

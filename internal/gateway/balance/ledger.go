@@ -153,6 +153,9 @@ func (l *Ledger) AddEffect(day cell.Day, effect Amounts, isArrival bool) {
 	g := l.ensureGroup(day)
 	g.Balance, g.IsFlagged, g.HasArrival = g.Balance.Add(effect), g.WasFlagged, g.HasArrival || isArrival
 	g.Excess = g.Excess.Add(effect)
+	if !effect.Paid.IsZero() {
+		g.PaidAmounts = append(g.PaidAmounts, effect.Paid)
+	}
 	if cents := effect.Refunds.Cents; cents != 0 && slices.Contains(l.ReversibleDays, day) {
 		g.HasRefund, g.HasReversal = g.HasRefund || cents > 0, g.HasReversal || cents < 0
 	}

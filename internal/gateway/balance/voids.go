@@ -14,6 +14,9 @@ import (
 // maxSearchStepCount bounds one search for a subset. It finds any 2 of 400 voids, and any 3 of 80.
 const maxSearchStepCount = 100_000
 
+// maxExhaustiveTermCount is a number of terms of which one search tries every subset.
+const maxExhaustiveTermCount = 14
+
 // promptVoid is a void that can be booked either way.
 type promptVoid struct {
 	Amount basket.Amount `json:"amount"`
@@ -58,7 +61,7 @@ func (g *group) setRebooked(index int, isRebooked bool) {
 }
 
 // rebookVoids selects the voids whose other booking makes the log's sales equal the adopted ones or, once the log is
-// whole, its refunds paid. If the log has both new sales and new refunds, no sum shows them, and the selection stays.
+// whole, its refunds paid apart from some new ones. If no sum shows them, the selection stays.
 func (r *reconciliation) rebookVoids(g *group) {
 	if len(g.PromptVoids) == 0 || r.findShortfall(g).SaleCount > 0 {
 		return
@@ -80,12 +83,31 @@ func (r *reconciliation) rebookVoids(g *group) {
 	if !found && g.isProven() {
 		indexes, found = findZeroSubset(g.Excess, rebookings, Amounts.selectPaid)
 	}
+	if !found && g.isProven() {
+		indexes, found = g.findRebookingsBesideRefunds(rebookings)
+	}
 	for index, void := range g.PromptVoids {
 		if isRebooked := slices.Contains(indexes, index); found && isRebooked != void.IsRebooked {
 			g.setRebooked(index, isRebooked)
 			r.hasChanged = true
 		}
 	}
+}
+
+// findRebookingsBesideRefunds selects the rebookings with which the adopted refunds paid are a part of the log's. An
+// index past those is a new refund. Among many terms some subset matches by chance, so it then searches only if an
+// adopted amount would fall.
+func (g *group) findRebookingsBesideRefunds(rebookings []Amounts) (indexes []int, found bool) {
+	removals := g.listRefundRemovals()
+	terms := slices.Concat(rebookings, removals)
+	wouldFall := g.Excess.SelectSales().hasNegativeMeasure() || g.Excess.selectPaid().hasNegativeMeasure()
+	if len(removals) == 0 || len(terms) > maxExhaustiveTermCount && !wouldFall {
+		return nil, false
+	}
+	if _, found := findZeroSubset(g.Excess, removals, Amounts.selectPaid); found {
+		return nil, true
+	}
+	return findZeroSubset(g.Excess, terms, Amounts.selectPaid)
 }
 
 // findZeroSubset returns the indexes of terms that, with start, sum to zero in the measures that selectMeasures keeps.

@@ -111,14 +111,3 @@ func (l *Linker) appendRenamedIDs(ids []string) ([]string, error) {
 func (l *Linker) ListOwners(id string) ([]*Record, error) {
 	return l.findRecords(func(r *Record) bool { return r.getSentID() == id }, HashID(id), getRenamedKey(HashID(id)))
 }
-
-// ListRefundTimes returns the times of the returns and voids, saved or waiting, that name id.
-func (l *Linker) ListRefundTimes(id string) ([]int64, error) {
-	times := l.store.ListWaitingVoidTimes(id)
-	refunds, err := l.findRecords(func(r *Record) bool { return r.OriginalID == id },
-		GetVoidKey(HashID(id)), GetReturnKey(HashID(id)))
-	for _, refund := range refunds {
-		times = append(times, refund.Time)
-	}
-	return times, err
-}

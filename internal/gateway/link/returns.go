@@ -100,14 +100,45 @@ func (l *Linker) relinkReturns(returns []*Record, sale *Record, voidTime int64, 
 		default:
 			continue
 		}
-		undo := buildUndo(current, now)
-		undo.OriginalID = "" // The copy replaces the return, so no lookup needs the undo.
-		next.IsCopy, next.TargetSequence, next.LinksAllLines, next.ReceivedAt = true, current.Sequence, true, now
-		if err := cmp.Or(l.store.AppendRecord(undo), l.store.AppendRecord(&next)); err != nil {
+		if err := l.replaceReturn(current, &next, now); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// MoveReturns links to sale, which has reused an id, the unlinked returns in its window that name another owner of it.
+func (l *Linker) MoveReturns(sale *Record) error {
+	owners, err := l.ListOwners(sale.getSentID())
+	ids := []string{sale.getSentID()}
+	for _, owner := range owners {
+		if owner.SuffixBytes > 0 && owner.ID != sale.ID {
+			ids = append(ids, owner.ID)
+		}
+	}
+	for _, id := range ids {
+		named := *sale
+		named.ID = id
+		returns, listErr := l.listReturns(&named, &VoidState{})
+		err = cmp.Or(err, listErr)
+		for _, current := range returns {
+			if err == nil && current.SaleSequence == 0 && l.IsInWindow(current, sale) {
+				next := *current
+				next.OriginalID = sale.ID
+				next.linkSale(sale)
+				err = l.replaceReturn(current, &next, sale.ReceivedAt)
+			}
+		}
+	}
+	return err
+}
+
+// replaceReturn appends the undo of current, and next as its copy.
+func (l *Linker) replaceReturn(current, next *Record, now time.Time) error {
+	undo := buildUndo(current, now)
+	undo.OriginalID = "" // The copy replaces the return, so no lookup needs the undo.
+	next.IsCopy, next.TargetSequence, next.LinksAllLines, next.ReceivedAt = true, current.Sequence, true, now
+	return cmp.Or(l.store.AppendRecord(undo), l.store.AppendRecord(next))
 }
 
 // updateReturnVoid brings the void of a return up to date. Its effect mirrors the return, so any void has the same.

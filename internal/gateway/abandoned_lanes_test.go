@@ -1,0 +1,57 @@
+package gateway
+
+// Lanes that never report some of their time, in which they may have confirmed lines of earlier days.
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+)
+
+func TestUnreportedTimeOfALaneFlagsTheWindowBeforeIt(t *testing.T) {
+	const lossTime = 3*oneDay + 10*time.Hour
+	endOn := func(offset int) func(*laneStore) {
+		return func(s *laneStore) {
+			s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b", To: new(getTestDay(offset))})
+		}
+	}
+	for name, test := range map[string]struct {
+		abandonLane func(*laneStore)
+		expected    bool
+	}{
+		"deletion":     {func(s *laneStore) { s.setLanes(chain.Lane{ID: "a"}) }, true},
+		"backdated to": {endOn(2), true},
+		"current to":   {endOn(3), true},
+		"new outbox of a till": {func(s *laneStore) {
+			s.b = &testOutbox{laneID: "b", id: "b2", since: lossTime + time.Hour}
+			s.sendThrough(s.b)
+		}, true},
+		"sign-off before the to": {func(s *laneStore) {
+			s.deliverThrough(s.b, testStart.Add(4*oneDay))
+			endOn(3)(s)
+		}, false},
+		"report on the day after the to": {func(s *laneStore) {
+			endOn(3)(s)
+			s.reportUntil(4*oneDay+8*time.Hour, s.a)
+			s.sendThrough(s.b)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSyncedLaneStore(t)
+			journal := slices.Concat(s.a.lines, s.b.lines)
+			s.reportUntil(lossTime, s.a, s.b)
+			s.reportUntil(lossTime+2*time.Hour, s.a)
+			test.abandonLane(s)
+			s.reportUntil(5*oneDay+8*time.Hour, s.a)
+			s.closeWithCounts(journal, 3, 4)
+			if s.isFlagged(1) != test.expected {
+				t.Errorf("isFlagged(1)=%t, expected %t; the gaps are %q", !test.expected, test.expected, s.formatGaps())
+			}
+			s.closeWithCounts(journal, 0, 2)
+			s.reportUntil(7*oneDay+8*time.Hour, s.a)
+			s.requireUnverifiedDays("")
+		})
+	}
+}

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+func TestReusedIDCountsAlthoughItsReturnHasOvertakenIt(t *testing.T) {
+	for _, earlierOwnerCount := range []time.Duration{1, 2} {
+		reuseTime := earlierOwnerCount*40*oneDay + 9*time.Hour
+		refundTime, reuseDay := reuseTime+oneDay, int(reuseTime/oneDay)
+		for _, refund := range []simulate.Transaction{
+			newReturn("refund", "wrapped", refundTime, 700), newVoid("refund", "wrapped", refundTime),
+		} {
+			s := newLaneStore(t) // It has no ack, so like a successor it deletes no raw data.
+			for index := range earlierOwnerCount {
+				s.confirmInRelay(s.a, s.a, index*40*oneDay, newSale("wrapped", index*40*oneDay, 500))
+			}
+			s.reportUntil(refundTime, s.a, s.b)
+			s.sendThrough(s.b, refund)
+			sales := append(newSales("other", 20, reuseTime), newSale("wrapped", reuseTime, 700))
+			s.confirmInRelay(s.a, s.a, reuseTime, sales...)
+			s.sendThrough(s.a)
+			s.restart(s.disk.CopyAfterPowerLoss(nil))
+			s.reportUntil(refundTime+2*oneDay, s.a, s.b)
+			s.settle()
+			s.syncAsNewProcess()
+			entries, err := s.ListRejected()
+			s.requireNoError(err)
+			onDay, total := s.sumCentralDay(reuseDay)[cell.RefundCents], s.getRecorded().RefundCents
+			if len(entries) > 0 || onDay != 700 || total != 700 {
+				t.Errorf("%s after %d owners: %d of %d cents are refunded on the sale's day, expected 700; rejected: %+v",
+					refund.Type, earlierOwnerCount, onDay, total, entries)
+			}
+		}
+	}
+}
+
+func TestVoidOfADistantOwnerNeedsAResubmission(t *testing.T) {
+	const voidTime = 40*oneDay + 9*time.Hour
+	s := newLaneStore(t)
+	s.sendThrough(s.a, newSale("sale", 0, 900), newReturn("wrapped", "sale", 0, 500))
+	s.reportUntil(voidTime, s.a, s.b)
+	s.sendThrough(s.b, newVoid("void", "wrapped", voidTime))
+	s.sendThrough(s.b, s.a.lines[1]) // A copy of the old owner is no later one.
+	s.requireRecordedNet(400)
+	s.requireGaps("rejected_transactions 0..0, rejected_transactions 40..40")
+	_, err := s.Resubmit(ResubmitOptions{})
+	s.requireNoError(err)
+	s.requireRecordedNet(900)
+}
