@@ -1,7 +1,5 @@
 package gateway
 
-// Open bugs that leave a day wrong and without a flag.
-
 import (
 	"testing"
 	"time"
@@ -10,7 +8,6 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRestoreOfBothTiersFlagsALostImportIntoAClosure(t *testing.T) {
