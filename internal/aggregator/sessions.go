@@ -54,7 +54,7 @@ func (s *sessionSet) stopRestored(before, after replica.RestoredStores) {
 	}
 	for key := range s.sessions.Range {
 		if session := key.(*gatewaySession); isAdded(session.store) {
-			session.stop(status.Error(codes.Aborted, "the store has been restored from a backup"))
+			session.stop(status.Error(codes.Aborted, "the store has been restored from a backup or a minority"))
 		}
 	}
 }

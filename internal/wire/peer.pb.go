@@ -942,7 +942,9 @@ type ReplicaState struct {
 	IsSaved bool `protobuf:"varint,3,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`
 	// By aggregator id, the incarnation of each report that the sender holds from a fellow member of a shard with five
 	// replicas or more. It is never saved.
-	Incarnations  map[string]uint64 `protobuf:"bytes,4,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Incarnations map[string]uint64 `protobuf:"bytes,4,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The codes of the stores with Entry.was_empty, ascending. It is only saved.
+	EmptyStores   []uint32 `protobuf:"varint,5,rep,packed,name=empty_stores,json=emptyStores,proto3" json:"empty_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1003,13 @@ func (x *ReplicaState) GetIsSaved() bool {
 func (x *ReplicaState) GetIncarnations() map[string]uint64 {
 	if x != nil {
 		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetEmptyStores() []uint32 {
+	if x != nil {
+		return x.EmptyStores
 	}
 	return nil
 }
@@ -1092,7 +1101,9 @@ type Entry struct {
 	// The highest epoch of which the replica may have lost states that no other replica had.
 	LostEpoch uint64 `protobuf:"varint,9,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	// Summary.digest of that version, or 0 from an earlier release.
-	Digest        uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The replica has been without any state of the store, and has not been ready since.
+	WasEmpty      bool `protobuf:"varint,11,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1206,13 @@ func (x *Entry) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *Entry) GetWasEmpty() bool {
+	if x != nil {
+		return x.WasEmpty
+	}
+	return false
 }
 
 // Fetch asks for the days that changed after from_version or, with a manifest, for those that differ from it.
@@ -1433,14 +1451,15 @@ const file_peer_proto_rawDesc = "" +
 	" \x03(\rR\fcopiedShards\x124\n" +
 	"\x16is_catalog_unrecovered\x18\v \x01(\bR\x14isCatalogUnrecovered\"<\n" +
 	"\fFormerStores\x12,\n" +
-	"\aentries\x18\x01 \x03(\v2\x12.storesum.v1.EntryR\aentries\"\x90\x03\n" +
+	"\aentries\x18\x01 \x03(\v2\x12.storesum.v1.EntryR\aentries\"\xb3\x03\n" +
 	"\fReplicaState\x126\n" +
 	"\n" +
 	"exclusions\x18\x01 \x03(\v2\x16.storesum.v1.ExclusionR\n" +
 	"exclusions\x12F\n" +
 	"\tconflicts\x18\x02 \x03(\v2(.storesum.v1.ReplicaState.ConflictsEntryR\tconflicts\x12\x19\n" +
 	"\bis_saved\x18\x03 \x01(\bR\aisSaved\x12O\n" +
-	"\fincarnations\x18\x04 \x03(\v2+.storesum.v1.ReplicaState.IncarnationsEntryR\fincarnations\x1aS\n" +
+	"\fincarnations\x18\x04 \x03(\v2+.storesum.v1.ReplicaState.IncarnationsEntryR\fincarnations\x12!\n" +
+	"\fempty_stores\x18\x05 \x03(\rR\vemptyStores\x1aS\n" +
 	"\x0eConflictsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.storesum.v1.ConflictR\x05value:\x028\x01\x1a?\n" +
@@ -1458,7 +1477,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bPREPARED\x10\x02\x12\r\n" +
 	"\tCOMMITTED\x10\x03\x12\x0e\n" +
 	"\n" +
-	"CANCELLING\x10\x04\"\xb3\x02\n" +
+	"CANCELLING\x10\x04\"\xd0\x02\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1471,7 +1490,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"lost_epoch\x18\t \x01(\x04R\tlostEpoch\x12\x16\n" +
 	"\x06digest\x18\n" +
-	" \x01(\x06R\x06digest\"\x92\x01\n" +
+	" \x01(\x06R\x06digest\x12\x1b\n" +
+	"\twas_empty\x18\v \x01(\bR\bwasEmpty\"\x92\x01\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x121\n" +

@@ -1,7 +1,8 @@
-# Versions fall after a majority loses its disks
+# Versions fell after a majority lost its disks
 
 - **Found by** an independent tester (a model).
 - **Symptom.** One replica missed a late upload, and the other two lost their disks while the store was offline. A day was exact with 60,000 of 90,000 cents, at version 7 after 10.
-- **Cause.** The three recover from each other, and none has a trace of the later version.
-- **Open.** No fix was attempted. The replicas' disks and messages are the same in a history without the upload, where the answer is right. Only the gateway can tell the two apart, so a fix must flag or refuse each store until its gateway reconnects after such a loss.
-- **Test.** `simulation.TestVersionsDoNotFallAfterAMajorityLosesItsDisks`, which is expected to fail.
+- **Cause.** The three recovered from each other, and none had a trace of the later version.
+- **Fix.** Replicas report and save that they have been empty. If a quorum has, the store is [unavailable as after a restore](../decisions/majority-loss.md), until its gateway reconnects.
+- **Wrong guess.** That a ready survivor learns of the loss in time. It adopts the promise by a write of its own, and could answer before that ended, so the others now wait for it.
+- **Tests.** `simulation.TestVersionsDoNotFallAfterAMajorityLosesItsDisks`, `simulation.TestNoOldVersionIsAnsweredAfterAMajorityLoss` with three planted bugs, and `cases.TestMajorityOfDisksLost`. The last one required an answer while the stores were cut off, and now requires the refusal.

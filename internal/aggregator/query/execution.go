@@ -191,7 +191,7 @@ func (x *execution) checkAvailability(unavailable model.StoreSet) error {
 			}
 			return refusal.New(refusal.Unavailable,
 				"%d selected stores, including %q, are unavailable: they have no quorum, or have not reconnected since "+
-					"a restore from a backup; retry, or set allow_partial to omit them",
+					"a restore or the loss of most replicas' data; retry, or set allow_partial to omit them",
 				missing.Count(), stores[code].ID)
 		}
 		for _, code := range j.plan.Spec.MinVersionStores {

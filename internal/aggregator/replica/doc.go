@@ -56,6 +56,7 @@
 //	R3         outdated.go          a sole replica does not decide under a catalog that it knows to be old
 //	R4         fork.go              a restored state yields only to one that has its days
 //	R5         placement.go         no replica recovers under a placement that its shard has left
+//	R7         majority_loss.go     no store is answered after a majority has visibly lost it
 //	H1, H2     handover.go          a shard changes owners only by a copy
 //	Q1         quorum.go            no quorum mixes a lost vote with one from after its recovery
 //	E1, E2     exclusion_rules.go   no decision depends on an excluded replica

@@ -28,6 +28,8 @@ type handoverState struct {
 	formerShards []formerShard
 	// formerSequence is the Node.sequence of the last change of formerShards.
 	formerSequence uint64
+	// formerWriters lists the stores that have moved away during a write, until it ends.
+	formerWriters []*store
 }
 
 // peerHandover is the part of a peer's report that concerns former replicas.
@@ -66,7 +68,7 @@ func (n *Node) loadFormerShards() {
 	for code := range chain.ShardCode(len(n.shards)) {
 		if len(entries[code]) > 0 {
 			formerShards = append(formerShards, formerShard{code, entries[code]})
-		} else if n.shards[code] == nil {
+		} else if n.shards[code] == nil && !n.hasFormerWrite(code) {
 			emptyShards = append(emptyShards, code)
 		}
 	}
@@ -145,9 +147,14 @@ func (n *Node) isFormerStore(code chain.StoreCode) bool {
 	return store != nil && slices.ContainsFunc(n.formerShards, func(f formerShard) bool { return f.code == store.Shard })
 }
 
+func (n *Node) hasFormerWrite(code chain.ShardCode) bool {
+	return slices.ContainsFunc(n.formerWriters, func(s *store) bool { return n.catalog.Stores[s.code].Shard == code })
+}
+
 // recordFormerWrite follows a write that has outlasted its store's move, and may be the only state of the shard.
-func (n *Node) recordFormerWrite(code chain.StoreCode) {
-	if summary, _ := n.Disk.GetRecord(code); summary != nil && n.getStore(code) == nil && !n.isFormerStore(code) {
+func (n *Node) recordFormerWrite(s *store) {
+	n.formerWriters = slices.DeleteFunc(n.formerWriters, func(other *store) bool { return other == s })
+	if summary, _ := n.Disk.GetRecord(s.code); summary != nil && n.getStore(s.code) == nil && !n.isFormerStore(s.code) {
 		n.startIncarnation()
 	}
 }
@@ -174,6 +181,20 @@ func (n *Node) setFormerStates(p *peer, entries []*wire.Entry) (changed []*store
 		}
 	}
 	return changed
+}
+
+// reloadFormerStates moves the former states of s to the peers of a new catalog. R5 takes a store that has recovered
+// for a witness, so the others would recover before the former replicas have reported again.
+func (n *Node) reloadFormerStates(s *store) {
+	previous := s.formers
+	s.formers = nil
+	for _, former := range previous {
+		if p := n.getPeer(former.peer.id); p != nil && s.shard.getMember(p) == nil {
+			former.peer = p
+			s.formers = append(s.formers, former)
+			p.uncopiedCounts[s.shard.code]++
+		}
+	}
 }
 
 // trackCopies removes the former states that s includes.

@@ -141,7 +141,7 @@ func (s *store) encodeEntry(receiver *member) *wire.Entry {
 	e := &s.local
 	encoded := &wire.Entry{
 		Store: s.code, Ready: e.isReady, PromisedEpoch: e.promise.Epoch, LostEpoch: e.lostEpoch,
-		Epoch: e.head.Epoch, Version: e.head.Version, Digest: s.summary.GetDigest(),
+		Epoch: e.head.Epoch, Version: e.head.Version, Digest: s.summary.GetDigest(), WasEmpty: e.wasEmpty,
 	}
 	// An unready replica may have forgotten an exclusion. It announces only to itself, so that a rebuild can publish.
 	if e.isReady {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/replica/exclusion"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -57,6 +58,7 @@ func (n *Node) loadPeers() {
 	var peers []*peer
 	for _, aggregator := range n.catalog.Aggregators {
 		p := &peer{id: aggregator.ID, repliedAt: now, responsiveUntil: now + responseTimeout}
+		p.uncopiedCounts = map[chain.ShardCode]int{}
 		if previous := n.getPeer(p.id); previous != nil {
 			p.repliedAt, p.hasEverReplied = previous.repliedAt, previous.hasEverReplied
 			p.probes, p.mismatchedAt = previous.probes, previous.mismatchedAt
@@ -221,6 +223,7 @@ func (n *Node) setPeerEntries(p *peer, entries []*wire.Entry) []*store {
 				isReady:   e.Ready,
 				lostEpoch: e.LostEpoch,
 				digest:    e.Digest,
+				wasEmpty:  e.WasEmpty,
 			})
 			changed = append(changed, s)
 		}

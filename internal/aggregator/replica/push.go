@@ -54,6 +54,7 @@ func (n *Node) advancePush(s *store, r *request) {
 			n.serveManifest(s, r)
 		}
 	case !s.canWrite():
+	case s.local.wasEmpty && !s.shard.hasSoleReplica(): // R7 would take the pushed state for a survivor's.
 	case s.needsNewClaim(head.Epoch):
 		n.refuseRequest(r.session, wire.Refusal_SUPERSEDED, fmt.Sprintf("epoch %d was not granted over the restored state",
 			head.Epoch))

@@ -49,6 +49,7 @@ func TestUnreadyReplicaSendsNoManifest(t *testing.T) {
 	f, entries := &repairFixture{s, map[string][]chain.StoreCode{}}, []*wire.Entry{{Ready: true}}
 	f.advanceTime(heartbeatInterval)
 	f.receiveReply("b", entries)
+	s.node.stores[0].local.wasEmpty = false // As on an old disk. An empty one takes no push before it is ready.
 	s.sendPush(0, nil)
 	s.operations[0](crdt.ErrDiverged)
 	s.requireOperationCount(t, 1)

@@ -23,8 +23,8 @@ func (n *Node) HandleDamage(codes []chain.StoreCode) {
 // resetStore reads the record of s and marks it unready. The caller starts a new incarnation.
 func (n *Node) resetStore(s *store) {
 	summary, promise := n.Disk.GetRecord(s.code)
-	s.summary, s.forkState = summary, forkState{}
-	s.local = entry{head: crdt.GetHead(summary), promise: promise}
+	s.summary, s.forkState, s.lossProbeID = summary, forkState{}, 0
+	s.local = entry{head: crdt.GetHead(summary), promise: promise, wasEmpty: summary == nil || n.state.emptyStores[s.code]}
 	s.uncommitted = append(s.uncommitted[:0], summary)
 	s.committed, s.publishing, s.visible = nil, nil, nil
 	n.recordChange(s)
@@ -65,6 +65,9 @@ func (n *Node) recoverStore(s *store) {
 	// An earlier incarnation may have announced anything up to the recovered head. To announce it is a vote, under E1.
 	holders := s.selectEntries(func(e *entry) bool { return !e.head.Less(s.local.head) })
 	if local := sh.GetLocal(); local.IsBound() && !sh.IsQuorum(local.SelectCounted(holders)) {
+		return
+	}
+	if n.hasLostMajority(s) && !n.promiseRestoredEpoch(s) {
 		return
 	}
 	n.updateLocalEntry(s, func(e *entry) { e.isReady, e.announced, e.lostEpoch = true, e.head, e.getMinEpoch() })

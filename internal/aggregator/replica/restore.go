@@ -7,9 +7,9 @@ import (
 	"github.com/storesum/storesum/internal/crdt"
 )
 
-// RestoredStores holds the promised epoch of each store whose visible state is from a backup, until its gateway has
-// written again or the operator has accepted the loss. Earlier answers may have had a later version, so no query may
-// answer for these stores. It is immutable.
+// RestoredStores holds the promised epoch of each store whose visible state is from a backup or a minority (R7), until
+// its gateway has written again or the operator has accepted the loss. Earlier answers may have had a later version, so
+// no query may answer for these stores. It is immutable.
 //
 // The evidence is the promise that a restore writes. Every ready replica has it (R2), whatever disk it started on.
 type RestoredStores map[chain.StoreCode]uint64

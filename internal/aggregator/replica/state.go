@@ -22,6 +22,9 @@ type replicaState struct {
 	// isCheckDue asks for a save of the unchanged state, and checkedUntil ends diskCheckLifetime.
 	isCheckDue   bool
 	checkedUntil time.Duration
+	// emptyStores holds the saved ReplicaState.EmptyStores, and areEmptyStoresDue asks for a save of the current ones.
+	emptyStores       map[chain.StoreCode]bool
+	areEmptyStoresDue bool
 }
 
 func (s *replicaState) isSaved() bool { return !s.isDirty && !s.isSaving }
@@ -97,10 +100,15 @@ func (n *Node) setPeerState(p *peer, state *wire.ReplicaState) (changed []*store
 // saveState writes the conflicts and the saved sets. The phases end with the process: COMMITTED says that this replica
 // holds certain states, which a disk that may be old cannot prove.
 func (n *Node) saveState() {
-	if !n.state.isDirty && !n.state.isCheckDue || n.state.isSaving || n.GetTime() < n.state.retryAt {
+	isStateDue := n.state.isDirty || n.state.isCheckDue
+	if !isStateDue && !n.state.areEmptyStoresDue || n.state.isSaving || n.GetTime() < n.state.retryAt {
 		return
 	}
 	state := &wire.ReplicaState{Conflicts: maps.Clone(n.state.conflicts)}
+	state.EmptyStores = slices.Sorted(maps.Keys(n.state.emptyStores))
+	if !isStateDue { // A new list needs free space, which an erasure and a check must not.
+		state.EmptyStores, n.state.areEmptyStoresDue = n.listEmptyStores(), false
+	}
 	for _, sh := range n.heldShards {
 		if saved := sh.GetLocal().Saved; saved != 0 && !sh.isErasing {
 			state.Exclusions = append(state.Exclusions, sh.encodeExclusion(exclusion.State{Saved: saved}))
@@ -108,7 +116,12 @@ func (n *Node) saveState() {
 	}
 	hasChanges := n.state.isDirty
 	n.state.isDirty, n.state.isCheckDue, n.state.isSaving = false, false, true
-	n.Disk.SaveState(state, func(err error) { n.finishSave(hasChanges, err) })
+	n.Disk.SaveState(state, func(err error) {
+		if err == nil && !isStateDue {
+			n.setEmptyStores(state.EmptyStores)
+		}
+		n.finishSave(hasChanges, err)
+	})
 }
 
 // finishSave acts only once the disk equals the state in memory. Until then peers must assume that an erased set is

@@ -20,6 +20,8 @@ type entry struct {
 	announced crdt.Head
 	// lostEpoch is the highest epoch of which the replica may have lost states that no other replica had.
 	lostEpoch uint64
+	// wasEmpty means that the replica has been without any state, and has not been ready since; see majority_loss.go.
+	wasEmpty bool
 	// isReady is set by recoverStore. Until then the replica casts no vote, and covers no barrier.
 	isReady   bool
 	readyTime uint64 // The Node.logicalTime at which isReady was first seen.
@@ -61,6 +63,8 @@ type store struct {
 	repairDeadline   time.Duration // Of repairTimeout; 0 while the store is not behind.
 	isFetchHedged    bool
 	isDiverged       bool
+	// lossProbeID is the first probe sent after a majority loss was suspected, or 0.
+	lossProbeID uint64
 	forkState
 }
 
@@ -83,6 +87,9 @@ func (n *Node) dropStore(s *store) {
 	for len(s.queued) > 0 {
 		n.forwardedBytes -= s.dequeueDelta().size
 	}
+	if s.isWriting {
+		n.formerWriters = append(n.formerWriters, s)
+	}
 	n.changes.Remove(s.change)
 	s.shard, n.stores[s.code] = nil, nil
 	n.trackRestore(s)
@@ -99,6 +106,7 @@ func (n *Node) recordChange(s *store) {
 func (n *Node) updateLocalEntry(s *store, update func(*entry)) {
 	next := s.local
 	update(&next)
+	next.wasEmpty = next.wasEmpty && !next.isReady
 	if next != s.local {
 		n.setEntry(s, s.shard.self, next)
 		n.recordChange(s)

@@ -96,7 +96,7 @@ func (n *Node) startQueuedWrite(s *store) {
 		n.savePromise(s, promise)
 		return
 	}
-	for len(s.queued) > 0 {
+	for len(s.queued) > 0 && !n.awaitsEmptyStores(s) {
 		next := s.dequeueDelta()
 		// A repair is already durable on a peer and may have been acked, so the promise does not apply to it.
 		isFenced := !next.isRepair && next.delta.GetSummary().GetEpoch() < s.local.getMinEpoch()
@@ -150,7 +150,7 @@ func (n *Node) finishWrite(s *store, err error) {
 	n.writeDeadline = n.GetTime() + diskTimeout
 	n.recordWriteResult(err)
 	if s.shard == nil {
-		n.recordFormerWrite(s.code)
+		n.recordFormerWrite(s)
 		return
 	}
 	summary, promise := n.Disk.GetRecord(s.code)

@@ -16,7 +16,7 @@ import (
 const (
 	replicaStateName                   = "replica"
 	replicaStateFormat encoding.Format = "SSREPLS1"
-	// spareStateName holds the state without its exclusions, while it has both those and conflicts.
+	// spareStateName holds the state without its exclusions, while it has both those and other fields.
 	spareStateName = "replica.spare"
 )
 
@@ -48,12 +48,16 @@ func (db *DB) SaveReplicaState(state *wire.ReplicaState) error {
 	exclusionCount := len(state.GetExclusions())
 	err := db.writeReplicaState(state)
 	if err != nil && exclusionCount > 0 && exclusionCount < db.savedExclusionCount {
-		err = db.writeReplicaState(&wire.ReplicaState{Conflicts: state.Conflicts})
+		err = db.writeReplicaState(removeExclusions(state))
 	}
 	if err == nil {
 		db.savedExclusionCount = exclusionCount
 	}
 	return err
+}
+
+func removeExclusions(state *wire.ReplicaState) *wire.ReplicaState {
+	return &wire.ReplicaState{Conflicts: state.Conflicts, EmptyStores: state.EmptyStores}
 }
 
 func (db *DB) writeReplicaState(state *wire.ReplicaState) error {
@@ -62,8 +66,8 @@ func (db *DB) writeReplicaState(state *wire.ReplicaState) error {
 	if err != nil {
 		return err
 	}
-	if len(state.GetExclusions()) > 0 && len(state.Conflicts) > 0 {
-		spare, err := options.Marshal(&wire.ReplicaState{Conflicts: state.Conflicts})
+	if len(state.GetExclusions()) > 0 && len(state.Conflicts)+len(state.EmptyStores) > 0 {
+		spare, err := options.Marshal(removeExclusions(state))
 		if err == nil {
 			err = vfs.WriteChecksummed(db.directory, spareStateName, replicaStateFormat, spare)
 		}

@@ -149,6 +149,12 @@ func TestMajorityOfDisksLost(t *testing.T) {
 	for _, aggregator := range f.Aggregators[1:] {
 		f.requireNoError(aggregator.Start())
 	}
+	for _, s := range f.stores {
+		s.requireUnavailable() // The survivor may have missed the last acks.
+	}
+	for _, s := range f.stores {
+		s.Link.Restore()
+	}
 	f.requireAckedState()
 }
 

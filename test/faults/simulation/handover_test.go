@@ -66,10 +66,7 @@ func runHandoverSeed(seed uint64) *scheduler {
 	w.drawNetworkRates()
 	// The stores stop early, so that no gateway resends what the replicas lose.
 	stopTime := 3*time.Second + w.drawDuration(6*time.Second)
-	w.scheduleRepeatedly(300*time.Millisecond, func() bool {
-		w.releaseVersions()
-		return w.now < stopTime
-	})
+	w.releaseVersionsUntil(stopTime)
 	w.schedule(stopTime, func() {
 		for _, a := range w.aggregators {
 			w.cutGateways(a, time.Hour)

@@ -110,7 +110,7 @@ func (w *world) recordAck(g *gateway, ack crdt.Head) {
 func (w *world) checkAcksSurvive(store chain.StoreCode, acks []crdt.Head, grants []*wire.Grant) {
 	for _, ack := range acks {
 		for _, grant := range grants {
-			if base := crdt.GetHead(grant.Newest); grant.Epoch > ack.Epoch && base.Less(ack) {
+			if base := crdt.GetHead(grant.Newest); grant.Epoch > ack.Epoch && base.Less(ack) && !w.hasLostMajority {
 				w.reportFailure("store %d: epoch %d continued from %+v and lost the acked %+v", store, grant.Epoch, base, ack)
 			}
 		}
@@ -147,7 +147,7 @@ func (w *world) startQuery(p *process, store chain.StoreCode, done func(*wire.Su
 	p.runStep(func() {
 		shards := []chain.ShardCode{p.catalog.Stores[store].Shard}
 		p.node.StartBarrier(p.catalog.Placement.Number, shards, func(unavailable []chain.StoreCode, err error) {
-			if err != nil || slices.Contains(unavailable, store) {
+			if err != nil || slices.Contains(unavailable, store) || (*p.node.GetRestoredStores())[store] > 0 {
 				done(nil, errUnavailable)
 				return
 			}

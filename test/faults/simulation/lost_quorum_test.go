@@ -11,22 +11,6 @@ import (
 
 const fallenVersionPattern = `store 0: [abc] answered \{Epoch:\d+ Version:1\} after \{Epoch:\d+ Version:2\} was acked`
 
-// skipDurabilityChecks leaves the checks of answers, for a fault that removes a majority's copies by itself.
-func (w *world) skipDurabilityChecks() { w.hasSkippedMove = [2]bool{true, true} }
-
-// See journal/bugs/versions-fall-after-majority-loss.md.
-func TestVersionsDoNotFallAfterAMajorityLosesItsDisks(t *testing.T) {
-	if knownbug.ExpectFailure(t, fallenVersionPattern) {
-		return
-	}
-	w := newScriptedWorld(getCatalogs()[3])
-	w.runScript("kill c; release g0; wait 1s")
-	w.requireDescription(t, "g0: version 2, acked 2")
-	w.skipDurabilityChecks()
-	w.runScript("kill g0; wipe a b; start a b c; wait 20s")
-	w.requireDescription(t)
-}
-
 // See journal/bugs/replaced-nodes-answer-old-versions.md.
 func TestImagesThatPredateTheirReplacementsAnswerNoOldVersion(t *testing.T) {
 	if knownbug.ExpectFailure(t, fallenVersionPattern) {

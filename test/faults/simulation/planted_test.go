@@ -49,6 +49,12 @@ var plantedHandoverBugs = []plantedBug{
 	{"a recovery ignores former replicas", "recovery.go", "n.awaitsFormerReplica(s) || ", ""},
 }
 
+var plantedMajorityLossBugs = []plantedBug{
+	{"a minority's state is trusted", "recovery.go", "n.hasLostMajority(s) && ", "false && "},
+	{"a restart forgets an empty disk", "recovery.go", " || n.state.emptyStores[s.code]", ""},
+	{"a ready survivor need not promise", "majority_loss.go", "restored.Includes(s.selectReady())", "true"},
+}
+
 var plantedConfirmationBugs = []plantedBug{
 	{"any peer confirms the catalog", "confirmation.go", "2*count >= n.memberCount", "count >= 2"},
 	{"an old disk confirms the catalog", "confirmation.go", "return n.hasMergedCatalog && ", "return "},
@@ -85,6 +91,10 @@ func TestPlantedQuorumBugsAreCaught(t *testing.T) {
 
 func TestPlantedHandoverBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestPromisesHoldWhenPlacementsSkipMoves", plantedHandoverBugs)
+}
+
+func TestPlantedMajorityLossBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestNoOldVersionIsAnsweredAfterAMajorityLoss", plantedMajorityLossBugs)
 }
 
 func TestPlantedConfirmationBugsAreCaught(t *testing.T) {

@@ -36,6 +36,8 @@ type world struct {
 
 	// hasSkippedMove marks the shards whose replicas have changed without a move, until they hold the newest state.
 	hasSkippedMove [2]bool
+	// hasLostMajority means that a grant may lack acked states.
+	hasLostMajority bool
 
 	finishesAsRepair    bool          // Moves end by the rule of automatic repair, which skips silent replicas.
 	reservesVersions    bool          // Each cellSource announces its releases, and sends them in parts.

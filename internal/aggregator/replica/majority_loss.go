@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
+)
+
+// R2 assumes that only a minority has lost data. If a majority has, the others may have missed its last acks, and
+// nothing but the store's gateway can tell. An old disk shows no loss, but an empty or damaged one does.
+//
+// Invariant R7: if a quorum has been without a store's state since it was last ready, and a state exists, no replica
+// becomes ready before every ready one has promised an epoch that shows a restore. So the store is one of the
+// RestoredStores. See journal/decisions/majority-loss.md.
+
+// hasLostMajority reports whether R7 applies to s, which has merged its peers' states.
+func (n *Node) hasLostMajority(s *store) bool {
+	sh, acceptedEpoch := s.shard, n.catalog.Stores[s.code].AcceptedEpoch
+	empty := s.selectEntries(func(e *entry) bool { return e.wasEmpty }) | sh.lost
+	// An excluded replica can bring a state later.
+	mayHaveState := s.summary != nil ||
+		s.local.promise.Epoch > acceptedEpoch && !(sh.selectReported()|sh.lost).Includes(sh.Current)
+	if !mayHaveState || sh.hasSoleReplica() || !empty.HasMajorityOf(sh.Current) || !empty.HasMajorityOf(sh.Next) {
+		return false
+	}
+	// By E2, a committed member holds every ack. So does a majority of the former replicas after a skipped move (H2).
+	holderCount := (sh.selectReported() &^ empty).CountMembers() + len(s.formers)
+	return sh.FindCommittedSet() == 0 && 2*holderCount <= sh.Current.CountMembers()
+}
+
+// promiseRestoredEpoch takes the next step of R7, and reports whether s may become ready.
+func (n *Node) promiseRestoredEpoch(s *store) bool {
+	knownEpoch := max(s.local.head.Epoch, n.catalog.Stores[s.code].AcceptedEpoch)
+	restored := s.selectEntries(func(e *entry) bool { return crdt.IsRestored(knownEpoch, e.promise.Epoch) })
+	if restored.Has(s.shard.self.index) {
+		return restored.Includes(s.selectReady())
+	}
+	// A report from before the state was written may be of a replica that has been ready since, as in a new cluster.
+	if s.lossProbeID == 0 {
+		s.lossProbeID = n.nextProbeID
+	}
+	n.requestReplies(s.lossProbeID)
+	fresh := s.shard.selectSelfAndPeers(func(p *peer) bool { return p.hasReplied(s.lossProbeID) })
+	if s.canWrite() && fresh.Includes(s.selectEntries(func(e *entry) bool { return e.wasEmpty })) {
+		n.Logger.Error("a majority of the replicas has lost the store; it is unavailable until its gateway reconnects",
+			"store", n.catalog.Stores[s.code].ID)
+		n.savePromise(s, crdt.Promise{Epoch: max(s.local.getMinEpoch(), knownEpoch) + crdt.RestoredEpochs})
+	}
+	return false
+}
+
+// awaitsEmptyStores reports whether s must not take a peer's state yet. A restart would then hide that it was empty, so
+// the disk must list it first.
+func (n *Node) awaitsEmptyStores(s *store) bool {
+	isUnlisted := s.local.wasEmpty && !n.state.emptyStores[s.code]
+	n.state.areEmptyStoresDue = n.state.areEmptyStoresDue || isUnlisted
+	return isUnlisted
+}
+
+// expireEmptyStores asks for a save if the disk lists a store that has become ready, or has moved away.
+func (n *Node) expireEmptyStores() {
+	for code := range n.state.emptyStores {
+		if s := n.getStore(code); s == nil || !s.local.wasEmpty {
+			n.state.areEmptyStoresDue = true
+			return
+		}
+	}
+}
+
+// listEmptyStores returns the stores with entry.wasEmpty, ascending.
+func (n *Node) listEmptyStores() (codes []chain.StoreCode) {
+	for _, s := range n.stores {
+		if s != nil && s.local.wasEmpty {
+			codes = append(codes, s.code)
+		}
+	}
+	return codes
+}
+
+// setEmptyStores records the list that the disk has, and resumes the writes that waited for it.
+func (n *Node) setEmptyStores(codes []chain.StoreCode) {
+	n.state.emptyStores = map[chain.StoreCode]bool{}
+	for _, code := range codes {
+		n.state.emptyStores[code] = true
+	}
+	n.state.areEmptyStoresDue = false
+	for _, s := range n.stores {
+		if s != nil && len(s.queued) > 0 {
+			n.advanceStore(s)
+		}
+	}
+}

@@ -1,0 +1,31 @@
+# A store is unavailable after a majority has visibly lost it
+
+## Problem
+
+A replica that starts empty copies from its peers. If two of three do, the third may have missed the last acks, and [an exact answer lacked them](../bugs/versions-fall-after-majority-loss.md).
+The disks and messages are the same whether the survivor was behind or not, so both cases need the same refusal.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A new flag in answers | Versions would still fall, and every reader of coverage would need the flag. |
+| The promise of a restore (R7) | Chosen. Queries, feeds, backups, store health, `clear-gaps` and gateways of 0.5.0 already handle it, and it spreads and lasts like any promise. |
+| An empty replica copies nothing before all peers have reported | It needs no saved state, but leaves one copy for as long as a peer is down. |
+| The mark of an empty replica only in memory | A restart after the copy hides it. The simulation catches that as a planted bug. |
+| The mark in the file `replica`, saved before the first copy | Chosen. A start that copies nothing writes nothing. |
+| One mark for each shard | Two replicas with different damaged stores would make the whole shard unavailable. |
+
+The promise is 2,000 epochs higher, not a restore's 3,000, so that a later restore of an older backup still outranks the gateway's next epochs.
+
+Three cases need no refusal: a survivor that has committed an exclusion holds every ack, so does a majority of former replicas, and replicas that all lack a store answer that it is missing.
+
+## Costs
+
+- After such a loss, each store waits for its gateway, also if the survivor was current. A store without one needs `cluster clear-gaps`, which leaves its history flagged. A restore from a backup avoids that for retired stores.
+- A restart of all replicas while a store's first version is on one of them looks the same, and waits for the gateway too.
+- An empty replica does two more small fsyncs, and takes no push until it is ready.
+
+## What remains
+
+A majority of *old* disks shows nothing. Its disks and messages equal those of an ordinary restart of the cluster, which must answer for offline stores.
