@@ -65,7 +65,7 @@ type Store struct {
 
 // Retirement is the signed record that a store has no gateway. Readmitting the store ends it.
 type Retirement struct {
-	// Revision is that of the catalog which the retiring edit changed. It tells two retirements of a store apart.
+	// Revision is that of the catalog which the retiring edit changed, or the next. It tells two retirements apart.
 	Revision uint64 `json:"revision"`
 	// IsPurged means that the store has never traded, so that no answer expects it.
 	IsPurged bool `json:"is_purged,omitempty"`

@@ -55,12 +55,15 @@ func (o *Operator) revokeNodes(ctx context.Context, nodes []pki.Node, shouldReti
 // renew itself for ever.
 func (o *Operator) revokeReportedSerials(ctx context.Context, next *chain.Catalog, nodes []pki.Node) error {
 	list, _ := o.listStores(ctx) // The recorded certificates are revoked in any case.
-	isReported := map[pki.Node]bool{}
+	isReported, storeCodes := map[pki.Node]bool{}, chain.NewIndex(next).Stores
 	for _, store := range list.Stores {
 		// A known serial is this store's, and revoked already, or another node's that a stolen issuer has named.
 		node, serial := pki.Node{ID: store.Store}, store.Certificate.Serial
 		if serial != "" && slices.Contains(nodes, node) && !o.directory.HasIssued(serial) {
 			isReported[node] = true
+			if code, isListed := storeCodes[node.ID]; isListed && !slices.Contains(next.RevokedSerials, serial) {
+				renewRetirement(next, &next.Stores[code])
+			}
 			revokeSerials(next, serial)
 		}
 	}

@@ -18,14 +18,29 @@ func retireStore(next *chain.Catalog, store *chain.Store) {
 	store.Retirement.Revision = cmp.Or(store.Retirement.Revision, next.Revision)
 }
 
-// addCertificates lists the output directory's certificates in next, and ends the retirement of each store that has a
-// valid one.
+// renewRetirement replaces the retirement of store, if it has one, for a certificate that the retirement did not cover.
+// A backup from under the earlier retirement may lack the versions of that certificate.
+func renewRetirement(next *chain.Catalog, store *chain.Store) {
+	if store.IsRetired() {
+		store.Retirement.Revision = next.Revision + 1 // An earlier renewal can have next.Revision.
+	}
+}
+
+// addCertificates lists the output directory's certificates in next. It ends the retirement of each store that has a
+// valid one, and renews that of a store with a new one that is already revoked.
 func (o *Operator) addCertificates(next *chain.Catalog) {
+	listedCount, hasNewCertificate := len(next.Certificates), map[pki.Node]bool{}
 	o.directory.AddCertificates(next)
+	for _, certificate := range next.Certificates[listedCount:] {
+		hasNewCertificate[pki.Node{IsAggregator: certificate.IsAggregator, ID: certificate.ID}] = true
+	}
 	isRevoked := bundle.ListRevokedCatalogNodes(next)
 	for code, store := range next.Stores {
-		if areAllRevoked, hasCertificate := isRevoked[pki.Node{ID: store.ID}]; hasCertificate && !areAllRevoked {
+		node := pki.Node{ID: store.ID}
+		if areAllRevoked, hasCertificate := isRevoked[node]; hasCertificate && !areAllRevoked {
 			next.Stores[code].Retirement = chain.Retirement{}
+		} else if hasNewCertificate[node] {
+			renewRetirement(next, &next.Stores[code])
 		}
 	}
 }
