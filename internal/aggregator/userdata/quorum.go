@@ -82,14 +82,25 @@ func listVoters(catalog *chain.Catalog) map[string]bool {
 	return voters
 }
 
+// vote is the result of one exchange with a peer.
+type vote struct{ isCounted, hasCaughtUp bool }
+
+// hasReadEveryWrite reports whether a replica that has just started has read a copy of each confirmed write. Its
+// readCount voters, of which caughtUpCount have caught up, include itself. Any minority of the voters that have not
+// caught up can have lost writes, so those and the unread ones must be no majority.
+func hasReadEveryWrite(voterCount, readCount, caughtUpCount int) bool {
+	lostCount := min(readCount-caughtUpCount, (voterCount-1)/2)
+	return 2*(voterCount-readCount+lostCount) <= voterCount
+}
+
 // exchangeEntries sends entries to every peer and merges their replies. It returns after those of a majority of the
 // voters. A replica that has just started may have lost writes that it had confirmed, so it counts only for other such
-// replicas, as in a new chain, until it has read from a majority without itself. isSaved says that this replica has
-// entries on its disk.
+// replicas, as in a new chain, until it has read every write and a majority without itself. isSaved says that this
+// replica has entries on its disk.
 func (t *Table) exchangeEntries(entries Entries, isSaved bool) error {
 	start, catalog, state, ownID := time.Now(), t.node.GetCatalog(), t.state.Load(), t.node.GetID()
 	voters, request := listVoters(catalog), &wire.UserData{Digest: state.Digest, Entries: entries, IsProbe: true}
-	votes, pendingCount := make(chan bool, len(catalog.Aggregators)), 0
+	votes, pendingCount := make(chan vote, len(catalog.Aggregators)), 0
 	for _, peer := range catalog.Aggregators {
 		if peer.ID == ownID || peer.Lost {
 			continue
@@ -97,21 +108,28 @@ func (t *Table) exchangeEntries(entries Entries, isSaved bool) error {
 		pendingCount++
 		go func() {
 			hasCaughtUp, err := t.readFromPeer(peer.ID, request)
-			votes <- err == nil && voters[peer.ID] && (hasCaughtUp || !state.HasCaughtUp)
+			votes <- vote{err == nil && voters[peer.ID] && (hasCaughtUp || !state.HasCaughtUp), hasCaughtUp}
 		}()
 	}
-	missingCount := len(voters)/2 + 1
-	if isSaved && voters[ownID] && (state.HasCaughtUp || missingCount == len(voters)) {
-		missingCount--
-	}
-	for ; missingCount > 0 && pendingCount > 0; pendingCount-- {
-		if <-votes {
+	missingCount, readCount, caughtUpCount := len(voters)/2+1, 0, 0
+	if voters[ownID] {
+		readCount++
+		if isSaved && (state.HasCaughtUp || missingCount == len(voters)) {
 			missingCount--
 		}
 	}
-	if missingCount > 0 {
-		return refusal.New(refusal.Unavailable,
-			"aggregator %s reaches no majority for sign-outs and store lists; ask another one", ownID)
+	for missingCount > 0 || !state.HasCaughtUp && !hasReadEveryWrite(len(voters), readCount, caughtUpCount) {
+		if pendingCount == 0 {
+			return refusal.New(refusal.Unavailable,
+				"aggregator %s reaches no majority for sign-outs and store lists; ask another one", ownID)
+		}
+		pendingCount--
+		if v := <-votes; v.isCounted {
+			missingCount, readCount = missingCount-1, readCount+1
+			if v.hasCaughtUp {
+				caughtUpCount++
+			}
+		}
 	}
 	t.confirmTime.Store(&start)
 	t.mergeEntries(nil, true)

@@ -3,6 +3,7 @@ package userdata
 import (
 	"context"
 	"log/slog"
+	"math/bits"
 	"net"
 	"os"
 	"sync"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -199,9 +199,6 @@ func (fiveNode) GetCatalog() *chain.Catalog {
 }
 
 func TestConfirmedWriteSurvivesTwoLostDisksOfFive(t *testing.T) {
-	if knownbug.ExpectFailure(t, "replica a is confirmed as current without the write") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		tables, byID := &sync.Map{}, map[string]*Table{}
 		startEmpty := func(ids ...string) {
@@ -225,5 +222,33 @@ func TestConfirmedWriteSurvivesTwoLostDisksOfFive(t *testing.T) {
 		if byID["a"].ConfirmCurrent() == nil && byID["a"].GetEntries()["key"] == nil {
 			t.Error("replica a is confirmed as current without the write")
 		}
+		tables.Store("c", byID["c"])
+		for id, table := range byID {
+			if requireOutcome(t, table.ConfirmCurrent(), true); table.GetEntries()["key"] == nil {
+				t.Errorf("replica %s lacks the write", id)
+			}
+		}
+		tables.Delete("e")
+		startEmpty("a")
+		requireOutcome(t, byID["a"].ConfirmCurrent(), true)
 	})
+}
+
+// The voters ascend: unread, read without having caught up, and caught up. A write is on any majority.
+func TestStartedReplicaWaitsExactlyWhileAWriteCanBeHidden(t *testing.T) {
+	for voterCount := 1; voterCount <= 9; voterCount++ {
+		for readCount := range voterCount + 1 {
+			for caughtUpCount := range readCount + 1 {
+				unread, caughtUp := uint(1)<<(voterCount-readCount)-1, ^(uint(1)<<(voterCount-caughtUpCount) - 1)
+				canHide := false
+				for holders := range uint(1) << voterCount {
+					canHide = canHide || 2*bits.OnesCount(holders) > voterCount && holders&caughtUp == 0 &&
+						2*bits.OnesCount(holders&^unread) < voterCount
+				}
+				if hasReadEveryWrite(voterCount, readCount, caughtUpCount) == canHide {
+					t.Errorf("%d voters, %d read, %d caught up: expected %t", voterCount, readCount, caughtUpCount, !canHide)
+				}
+			}
+		}
+	}
 }
