@@ -110,6 +110,12 @@ func (n *Node) GetStatus() Status {
 	return status
 }
 
+func (n *Node) hasStateSince(minEpoch uint64) bool {
+	return slices.ContainsFunc(n.GetCatalog().Stores, func(store chain.Store) bool {
+		return n.db.GetRecord(store.Code).Summary.GetEpoch() >= minEpoch
+	})
+}
+
 // countRestoredStores confirms each store on the disk. After a start no state is visible yet, so GetRestoredStores
 // briefly lists every store that was ever restored.
 func (n *Node) countRestoredStores() (count int) {

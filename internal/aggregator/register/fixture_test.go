@@ -37,6 +37,8 @@ type testNode struct {
 	atomic.Pointer[Register]
 	bundlePath, dataDirectory string
 	stop                      func()
+	// stateEpoch is that of the newest state on the disk.
+	stateEpoch atomic.Uint64
 }
 
 func runFixture(t *testing.T, test func(*fixture)) {
@@ -95,6 +97,7 @@ func (f *fixture) restartNode(index int) {
 	r, err := Open(Config{
 		Bundle: bundle, DataDirectory: node.dataDirectory, Logger: slog.New(slog.DiscardHandler),
 		Activate: func(Content) error { return nil }, IsStartConfirmed: func() bool { return true },
+		HasStateSince: func(minEpoch uint64) bool { return node.stateEpoch.Load() >= minEpoch },
 		Send: func(id string, message *wire.PeerMessage) {
 			for size := int64(proto.Size(message)); size > f.maxMessageBytes.Load(); {
 				size = max(size, f.maxMessageBytes.Swap(size))

@@ -141,7 +141,7 @@ func (r *Register) handleObjects(data []byte) error {
 		} else if isFork(r.content.Snapshot, value.Snapshot) {
 			return r.recordFork(value.Snapshot)
 		}
-		value, err = r.content.keepLaterPlacement(value)
+		value, err = r.selectPlacement(value)
 		if err != nil {
 			return err
 		}

@@ -38,6 +38,8 @@ type Config struct {
 	Send func(nodeID string, message *wire.PeerMessage)
 	// IsStartConfirmed reports whether running aggregators have had the time to send a newer catalog.
 	IsStartConfirmed func() bool
+	// HasStateSince reports whether the disk has a store's state of minEpoch or later.
+	HasStateSince func(minEpoch uint64) bool
 }
 
 // Content is all that a node knows of the catalog. It is immutable.

@@ -25,6 +25,7 @@ type Value struct {
 	version            control.Version
 	nodeIDs, memberIDs []string
 	excludedIDs        []string
+	imposition         imposition
 }
 
 // unsignedPart is the part of a Value that aggregators can change without the root key.
@@ -33,6 +34,8 @@ type unsignedPart struct {
 	Placement chain.Placement `json:"placement"`
 	// Excluded has the members that were excluded when the placement was proposed.
 	Excluded []string `json:"excluded,omitempty"`
+	// Imposition is no part of the version, since 0.5.0 drops it.
+	Imposition imposition `json:"imposition,omitempty"`
 }
 
 // newValue takes the bytes that, with the revisions, identify the value.
@@ -76,6 +79,9 @@ func newSignedValue(snapshot *signed.Snapshot, part *unsignedPart) (*Value, erro
 	placement, err := json.Marshal(catalog.Placement)
 	value := newValue(snapshot, catalog, slices.Concat(content[:], placement, []byte(strings.Join(excludedIDs, ","))))
 	value.excludedIDs = excludedIDs
+	if part != nil {
+		value.imposition = part.Imposition
+	}
 	return value, err
 }
 
@@ -84,7 +90,7 @@ func (v *Value) getUnsignedPart() *unsignedPart {
 	if v.version.Revision == v.version.HeaderRevision {
 		return nil
 	}
-	return &unsignedPart{v.Catalog.Revision, v.Catalog.Placement, v.excludedIDs}
+	return &unsignedPart{v.Catalog.Revision, v.Catalog.Placement, v.excludedIDs, v.imposition}
 }
 
 // GetVersion implements control.Value.
@@ -131,17 +137,6 @@ func (v *Value) buildDescendant(snapshot *signed.Snapshot) (*Value, error) {
 		return nil, err
 	}
 	return newSignedValue(joined, nil)
-}
-
-// keepLaterPlacement returns next, or its successor with the placement of v if the aggregators have committed that
-// after the one of next. A header that is signed without a quorum may lack their repairs, and to undo a repair would
-// return its shards to a node that has failed.
-func (v *Value) keepLaterPlacement(next *Value) (*Value, error) {
-	if v.getUnsignedPart() == nil || v.Snapshot == nil || !next.Snapshot.Contains(v.Snapshot.HeadHash()) ||
-		v.Catalog.Placement.Number <= next.Catalog.Placement.Number {
-		return next, nil
-	}
-	return v.buildAdoption(next.Snapshot, next.Catalog.Revision)
 }
 
 // buildAdoption returns the successor with joined, which includes v.Snapshot. The replicas of v may hold acked or

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -30,9 +29,6 @@ func TestRestoreOfBackupFromBetweenTwoRepairs(t *testing.T) {
 // The restored cluster has acked states on the backup's replicas. One is down and one is empty, so no move can end.
 func TestLateBundleKeepsTheReplicasOfARestoredCluster(t *testing.T) {
 	skipIfShort(t)
-	if knownbug.ExpectFailure(t, "has dropped the replica") {
-		return
-	}
 	f := startWithRetiredStore(t, 2)
 	backups := newBackupDirectory(f)
 	f.runRepairs(1)
@@ -63,4 +59,6 @@ func TestLateBundleKeepsTheReplicasOfARestoredCluster(t *testing.T) {
 			}
 		}
 	}
+	f.requireNoError(down.Start())
+	f.requireRetiredAndTradingStores()
 }
