@@ -53,7 +53,8 @@ func (n *Node) startIncarnation() {
 // quorum is enough too.
 func (n *Node) recoverStore(s *store) {
 	sh := s.shard
-	if !n.canRecover(sh) || s.hasRivalAtHead() || !s.hasMergedReadyQuorum() && !s.hasMergedRequired() {
+	if !n.canRecover(sh) || s.hasRivalAtHead() || !s.hasMergedReadyQuorum() && !s.hasMergedRequired() &&
+		!(s.mustRetryWrite && s.lacksOnlyUnannounced()) {
 		return
 	}
 	if n.awaitsFormerReplica(s) || !sh.hasSoleReplica() && !n.confirmPlacement(sh) {
@@ -94,6 +95,21 @@ func (s *store) hasMergedRequired() bool {
 		return false
 	}
 	return sh.AreConcurrent(sources &^ ready)
+}
+
+// lacksOnlyUnannounced reports whether every member has reported, and s holds each promise, each state of an unready
+// peer, and all that the ready ones have announced. That is enough for R2, since by W2 and W3 a vote for a head counts
+// only beside another member's announcement. It lets a replica with a full disk recover beside a state without a quorum.
+//
+// It leaves exclusions to their own rules, and an empty replica to R7.
+func (s *store) lacksOnlyUnannounced() bool {
+	sh := s.shard
+	covered := s.selectMerged() | s.selectEntries(func(e *entry) bool {
+		return e.isReady && !s.local.head.Less(e.announced) && s.local.getMinEpoch() >= e.getMinEpoch()
+	})
+	unbound := sh.SelectExclusions(func(e exclusion.State) bool { return e == exclusion.State{} })
+	members := sh.Current | sh.Next
+	return !s.local.wasEmpty && (covered & unbound).Includes(members) && sh.AreConcurrent(members)
 }
 
 // selectMerged returns this node, and the peers that have reported no newer head or promise than it has fsynced. A peer

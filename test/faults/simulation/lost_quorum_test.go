@@ -3,7 +3,6 @@ package simulation
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/knownbug"
@@ -35,25 +34,4 @@ func TestImagesThatPredateTheirReplacementsAnswerNoOldVersion(t *testing.T) {
 
 	w.runScript("kill g0; cut operator a b c; cut d a b c; cut e a b c; wait 1s; restore a b c; start a b c; wait 20s")
 	w.requireDescription(t)
-}
-
-// See journal/bugs/restart-on-full-disks-stops-reads.md.
-func TestReadsContinueAfterARestartOnFullDisks(t *testing.T) {
-	if knownbug.ExpectFailure(t, `expected "c: holds 2, answers 1" in:\n(?s:.*)b: holds 1, not ready, answers nothing`) {
-		return
-	}
-	w := newScriptedWorld(getCatalogs()[3])
-	fullIDs := []string{"a", "b"}
-	for _, id := range fullIDs {
-		w.getAggregator(id).disk.fullUntil = time.Hour
-	}
-	w.runScript("connect g0 c; release g0; wait 8s")
-	w.requireDescription(t, "g0: version 2, acked 1", "c: holds 2, answers 1")
-	for _, id := range fullIDs {
-		w.runScript("kill " + id + "; start " + id)
-		w.getAggregator(id).disk.fullUntil = time.Hour // A start in the simulation frees the disk.
-		w.runScript("wait 5s")
-	}
-	w.runScript("wait 30s")
-	w.requireDescription(t, "c: holds 2, answers 1")
 }

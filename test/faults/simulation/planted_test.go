@@ -55,6 +55,10 @@ var plantedMajorityLossBugs = []plantedBug{
 	{"a ready survivor need not promise", "majority_loss.go", "restored.Includes(s.selectReady())", "true"},
 }
 
+var plantedFullDiskBugs = []plantedBug{
+	{"a full disk recovers without an announced state", "recovery.go", "!s.local.head.Less(e.announced) && ", ""},
+}
+
 var plantedConfirmationBugs = []plantedBug{
 	{"any peer confirms the catalog", "confirmation.go", "2*count >= n.memberCount", "count >= 2"},
 	{"an old disk confirms the catalog", "confirmation.go", "return n.hasMergedCatalog && ", "return "},
@@ -95,6 +99,10 @@ func TestPlantedHandoverBugsAreCaught(t *testing.T) {
 
 func TestPlantedMajorityLossBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestNoOldVersionIsAnsweredAfterAMajorityLoss", plantedMajorityLossBugs)
+}
+
+func TestPlantedFullDiskBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestPromisesHoldWhenReplicasRestartOnFullDisks", plantedFullDiskBugs)
 }
 
 func TestPlantedConfirmationBugsAreCaught(t *testing.T) {
