@@ -24,6 +24,7 @@ Three cases need no refusal: a survivor that has committed an exclusion holds ev
 
 - After such a loss, each store waits for its gateway, also if the survivor was current. A store without one needs `cluster clear-gaps`, which leaves its history flagged. A restore from a backup avoids that for retired stores.
 - A restart of all replicas while a store's first version is on one of them looks the same, and waits for the gateway too.
+- The mark is erased up to 250 ms after the replica is ready. A crash in between counts it as empty once more.
 - An empty replica does two more small fsyncs, and takes no push until it is ready.
 
 ## What remains

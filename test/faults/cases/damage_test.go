@@ -172,6 +172,10 @@ func TestSegmentsDamagedWhileRunningAreRepaired(t *testing.T) {
 			}
 			for _, aggregator := range f.Aggregators[1:] {
 				f.requireNoError(aggregator.Wipe())
+				// A majority on empty disks would wait for the gateways. The file "replica" is the node's own protocol state.
+				path := filepath.Join(aggregator.DataDirectory, "storage")
+				f.requireNoError(os.CopyFS(path, os.DirFS(filepath.Join(faultyNode.DataDirectory, "storage"))))
+				f.requireNoError(os.RemoveAll(filepath.Join(path, "replica")))
 			}
 			f.requireNoError(f.StartAggregators(f.ctx))
 			requireSameAnswers()
