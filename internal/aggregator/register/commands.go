@@ -125,7 +125,7 @@ func (v *Value) checkEdit(next *Value) error {
 // CommitPlacement changes the placement of the signed value expected, if the register holds that. It needs no key.
 // Exclusions continue, so a member that restarts during a repair never waits for the node that is being replaced.
 func (r *Register) CommitPlacement(ctx context.Context, expected *Value, placement chain.Placement) error {
-	part := &unsignedPart{Revision: expected.Catalog.Revision + 1, Placement: placement, Excluded: r.GetStatus().ExcludedIDs}
+	part := &unsignedPart{expected.Catalog.Revision + 1, placement, r.GetStatus().ExcludedIDs, ""}
 	next, err := newSignedValue(expected.Snapshot, part)
 	if err == nil {
 		err = expected.checkEdit(next)

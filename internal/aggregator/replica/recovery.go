@@ -54,7 +54,7 @@ func (n *Node) startIncarnation() {
 func (n *Node) recoverStore(s *store) {
 	sh := s.shard
 	if !n.canRecover(sh) || s.hasRivalAtHead() || !s.hasMergedReadyQuorum() && !s.hasMergedRequired() &&
-		!(s.mustRetryWrite && s.lacksOnlyUnannounced()) {
+		(!s.mustRetryWrite || !s.lacksOnlyUnannounced()) {
 		return
 	}
 	if n.awaitsFormerReplica(s) || !sh.hasSoleReplica() && !n.confirmPlacement(sh) {
@@ -99,7 +99,7 @@ func (s *store) hasMergedRequired() bool {
 
 // lacksOnlyUnannounced reports whether every member has reported, and s holds each promise, each state of an unready
 // peer, and all that the ready ones have announced. That is enough for R2, since by W2 and W3 a vote for a head counts
-// only beside another member's announcement. It lets a replica with a full disk recover beside a state without a quorum.
+// only beside another member's announcement. So a full disk need not copy a state that has no quorum.
 //
 // It leaves exclusions to their own rules, and an empty replica to R7.
 func (s *store) lacksOnlyUnannounced() bool {

@@ -224,7 +224,8 @@ func TestConfirmedWriteSurvivesTwoLostDisksOfFive(t *testing.T) {
 		}
 		tables.Store("c", byID["c"])
 		for id, table := range byID {
-			if requireOutcome(t, table.ConfirmCurrent(), true); table.GetEntries()["key"] == nil {
+			requireOutcome(t, table.ConfirmCurrent(), true)
+			if table.GetEntries()["key"] == nil {
 				t.Errorf("replica %s lacks the write", id)
 			}
 		}

@@ -24,11 +24,13 @@ func TestVersionsDoNotFallAfterAMajorityLosesItsDisks(t *testing.T) {
 			w.loseMajority()
 			w.runScript("kill g0; " + script + "; wait 20s")
 			description := w.describeStore()
-			if w.requireDescription(t); strings.Count(description, "answers nothing") != strings.Count(description, ":") {
+			w.requireDescription(t)
+			if strings.Count(description, "answers nothing") != strings.Count(description, ":") {
 				t.Fatalf("expected no answer:\n%s", description)
 			}
 			w.runScript("start g0; connect g0 c; wait 20s")
-			if w.requireDescription(t); w.history[0].newest.Version <= 2 {
+			w.requireDescription(t)
+			if w.history[0].newest.Version <= 2 {
 				t.Errorf("no version follows the gateway's return:\n%s", w.describeStore())
 			}
 		})
