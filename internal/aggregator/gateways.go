@@ -100,6 +100,12 @@ func (s *gatewaySession) receiveRequests() error {
 		if request == nil {
 			continue
 		}
+		s.startPendingTimer(request.RequestId)
+		// A shard's quorum need not know of the gateway's revocation, or of the categories that its push must have.
+		if !n.confirmCatalog(s.ctx, n.queueGatewayUpdate) {
+			s.queueReply(buildUnconfirmedRefusal(request.RequestId))
+			continue
+		}
 		if refusal, err := s.buildCatalogRefusal(request); err != nil {
 			return err
 		} else if refusal != nil {
@@ -113,7 +119,6 @@ func (s *gatewaySession) receiveRequests() error {
 				continue
 			}
 		}
-		s.startPendingTimer(request.RequestId)
 		n.queueGatewayUpdate(func() {
 			if !s.isRevoked() {
 				n.core.HandleGatewayMessage(coreSession, request)

@@ -11,15 +11,11 @@ import (
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/shaper"
 )
 
 // With one replica, agg-0 is its shard's quorum, and a minority of the aggregators.
 func TestCutOffAggregatorAcksNoPushOfARevokedGateway(t *testing.T) {
-	if knownbug.ExpectFailure(t, "the revoked gateway's version is acked") {
-		return
-	}
 	runFixture(t, func(f *fixture) {
 		path := f.writeChainFile(1)
 		text, err := os.ReadFile(path)
