@@ -90,6 +90,7 @@ func init() {
 			return o.ReplaceAggregator(ctx, chainFilePath, ids[0], ids[1], isLost)
 		})
 	for _, command := range []*cobra.Command{remove, replace} {
-		command.Flags().BoolVar(&isLost, "lost", false, "the departing aggregator's disk is gone; do not wait for it")
+		command.Flags().BoolVar(&isLost, "lost", false,
+			"assert that the departing aggregator is gone for good, and not only cut off")
 	}
 }

@@ -150,7 +150,8 @@ func markLost(next *chain.Catalog, change MembershipChange, responsiveIDs []stri
 		case change.IsLost && isResponsive:
 			return fmt.Errorf("aggregator %s responds, so it is not lost; omit --lost or stop it", id)
 		case !change.IsLost && !isResponsive:
-			return fmt.Errorf("aggregator %s does not respond; start it, or pass --lost if its disk is gone", id)
+			return fmt.Errorf("aggregator %s does not respond; start it, or pass --lost if its disk is gone. That asserts "+
+				"that it never runs again: one that is only cut off can go on to answer old figures", id)
 		default:
 			aggregator.Lost = change.IsLost
 		}
@@ -198,7 +199,7 @@ func (o *Operator) dropDrainedAggregators(ctx context.Context) error {
 	next := o.directory.Catalog
 	for _, aggregator := range previous.Aggregators {
 		if next.GetAggregator(aggregator.ID) == nil {
-			o.printLine("%s is removed and its certificate is revoked; it can be shut down", aggregator.ID)
+			o.printLine("%s is removed and its certificate is revoked; shut it down for good", aggregator.ID)
 		}
 	}
 	for _, id := range next.ListReplaced() {

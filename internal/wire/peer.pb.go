@@ -533,8 +533,12 @@ type RegisterReport struct {
 	// The incarnation and witness_ids of the final report of the receiver's previous process.
 	AttestedIncarnation uint64   `protobuf:"fixed64,17,opt,name=attested_incarnation,json=attestedIncarnation,proto3" json:"attested_incarnation,omitempty"`
 	AttestedWitnessIds  []string `protobuf:"bytes,18,rep,name=attested_witness_ids,json=attestedWitnessIds,proto3" json:"attested_witness_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The sender's quorums need a majority of the members that are not excluded. 0.5.0 omits it.
+	KeepsInSyncMajority bool `protobuf:"varint,19,opt,name=keeps_in_sync_majority,json=keepsInSyncMajority,proto3" json:"keeps_in_sync_majority,omitempty"`
+	// Every member has been seen with keeps_in_sync_majority.
+	AreMembersUpgraded bool `protobuf:"varint,20,opt,name=are_members_upgraded,json=areMembersUpgraded,proto3" json:"are_members_upgraded,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RegisterReport) Reset() {
@@ -691,6 +695,20 @@ func (x *RegisterReport) GetAttestedWitnessIds() []string {
 		return x.AttestedWitnessIds
 	}
 	return nil
+}
+
+func (x *RegisterReport) GetKeepsInSyncMajority() bool {
+	if x != nil {
+		return x.KeepsInSyncMajority
+	}
+	return false
+}
+
+func (x *RegisterReport) GetAreMembersUpgraded() bool {
+	if x != nil {
+		return x.AreMembersUpgraded
+	}
+	return false
 }
 
 // Probe asks for the entries that changed after known_sequence of known_incarnation.
@@ -1401,7 +1419,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x10accepts_forwards\x18\x0f \x01(\bR\x0facceptsForwards\x12)\n" +
 	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersionB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xc9\x06\n" +
+	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xb0\a\n" +
 	"\x0eRegisterReport\x12:\n" +
 	"\x06record\x18\x01 \x01(\v2\".storesum.v1.RegisterReport.RecordR\x06record\x12'\n" +
 	"\x0fpromised_number\x18\x02 \x01(\x04R\x0epromisedNumber\x12\x1f\n" +
@@ -1425,7 +1443,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vwitness_ids\x18\x10 \x03(\tR\n" +
 	"witnessIds\x121\n" +
 	"\x14attested_incarnation\x18\x11 \x01(\x06R\x13attestedIncarnation\x120\n" +
-	"\x14attested_witness_ids\x18\x12 \x03(\tR\x12attestedWitnessIds\x1a\x99\x01\n" +
+	"\x14attested_witness_ids\x18\x12 \x03(\tR\x12attestedWitnessIds\x123\n" +
+	"\x16keeps_in_sync_majority\x18\x13 \x01(\bR\x13keepsInSyncMajority\x120\n" +
+	"\x14are_members_upgraded\x18\x14 \x01(\bR\x12areMembersUpgraded\x1a\x99\x01\n" +
 	"\x06Record\x12'\n" +
 	"\x0fheader_revision\x18\x01 \x01(\x04R\x0eheaderRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +

@@ -6,11 +6,19 @@ An independent tester (a model) found it before the release. 0.5.0 answers in th
 
 **Cause.** A [confirmation](../decisions/catalog-confirmation.md) needs half of the members, each recovered, and the restarted ones could not recover without a dead one.
 
-**Fix.** A node that stops cleanly [recovers from the witnesses of its stop](../decisions/witnessed-stop.md). That also lets five members edit again.
+**Fix.** A node that stops cleanly [recovers from the witnesses of its stop](../decisions/witnessed-stop.md). Of five or more, one that has crashed [recovers from the in-sync members](../decisions/in-sync-majority.md).
 
-**Wrong guess.** The counts looked too strict. For each case, a history within the fault model gives the same messages and hides an acknowledged edit.
+**Wrong guess.** The counts looked too strict. For each case, a history within the fault model gave the same messages and hid an acknowledged edit. The second fix rules out those histories instead.
 
-**Still open.** The same wait follows a crash, a restart of all survivors of an odd number from five, or two restarts beside a lost site of six members.
+**Still open.**
 
-**Tests.** `cases.TestCatalogIsConfirmedAfterACleanStopBesideDeadMembers`, `simulation.TestMembersRecoverAfterCleanStopsBesideDeadMembers` and `simulation.TestNoProcessRecoversFromAStopThatAnEditHasFollowed`. `cases.TestCatalogIsConfirmedAfterACrashBesideDeadMembers` is marked as failing.
-The simulation catches two planted bugs. It missed a third, an attestation to every later process, so `control.TestStopIsAttestedOnlyToTheNextProcess` covers that.
+| Case | The history with the same messages | What a fix would cost |
+|---|---|---|
+| One of four crashes beside two dead | The other survivor was cut off, three acknowledged an edit, and the disk is old. | Two of four can commit no exclusion. They would need a second kind of quorum, which 0.5.0 lacks. Not tried. |
+| Two of five crash beside two dead | They and the dead ones acknowledged an edit, and both disks are old. | Edits would need all three survivors until the others return. |
+| A crash within 3 s of the others' failure | As with three replicas before an exclusion | |
+| A crash beside two dead of five replicas | The same as the first | Any three of five must commit. The shards wait here in any case. |
+
+**Tests.** `cases.TestCatalogIsConfirmedAfterACleanStopBesideDeadMembers`, `cases.TestCatalogIsConfirmedAfterACrashBesideDeadMembers` and `simulation.TestMembersRecoverAfterCrashesBesideExcludedMembers`. The second had five replicas while it was marked, where no query is answered in any release; it now has three, as the tester's chain had.
+`cases.TestCatalogIsConfirmedAfterACrashBesideHalfOfTheMembers` is marked as failing.
+The simulation of witnesses catches two planted bugs. It missed a third, an attestation to every later process, so `control.TestStopIsAttestedOnlyToTheNextProcess` covers that.

@@ -19,9 +19,9 @@ With five nodes or more these sets need not intersect. A cut-off pair left a new
 The prototype took "recovered" from the register alone, which needs a write and ends later than the shards' recovery. A restart beside a dead node then failed 2 of 3 runs of an existing test.
 Now the replicas count their own probes, and ask the register only for what an exclusion allows.
 
-An edit that changes the members also waits for a majority of the outgoing ones. Otherwise half of those could confirm the old catalog to each other.
+A member that has accepted a change of the members [does not count](../bugs/second-proposer-outruns-outgoing-members.md). Otherwise half of the outgoing ones could confirm the old catalog to each other.
 
-A gateway takes a heartbeat's reply as proof that no category was added before the previous one. The aggregator confirms each reply afterward, and sends the next only if that succeeded, or after a confirmed catalog. So no reply waits, and gateways of 0.5.0 are covered too.
+A gateway takes a heartbeat's reply as proof that no category was added before the previous one. The aggregator confirms each reply afterward, and sends the next only if that succeeded, or after a confirmed catalog. So no reply waits, and gateways of 0.5.0 are covered too. Their other requests each wait for a confirmation.
 
 ## Costs
 
@@ -44,13 +44,8 @@ Each median with the rule is within the range without it.
 ## What the existing tests showed
 
 - A chain that still has a member of 0.4.0 has no working register, so a restart beside an excluded replica never recovered its catalog. Under an unsigned catalog, recovered shards now count instead.
-- Five tests, and the dashboard's display of an outage, rely on a partial answer in which every store is unavailable. The output directory's token still gets that, and nothing with a figure or a version.
+- Five tests, and the dashboard's display of an outage, rely on a partial answer in which every store is unavailable. The output directory's token first kept that, until [it was refused too](../bugs/cut-off-node-serves-revoked-shared-token.md).
 
 ## Wrong guess
 
 I first judged a batch by its results' versions. Those are always empty, since the batch has them, so a cut-off group would have served partial figures. A failing dashboard test led me to that.
-
-## Not covered
-
-- Pushes need only their shard's quorum. A revoked gateway can write to a cut-off group until its second heartbeat, and again after it reconnects.
-- The output directory's analyst token still gets the status and the store ids; see [the bug](../bugs/cut-off-node-serves-revoked-shared-token.md).

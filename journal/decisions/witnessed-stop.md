@@ -21,7 +21,7 @@ So the counts are already minimal, and a safe rule needs more information.
 
 | Option | Verdict |
 |---|---|
-| A committed exclusion counts at every size | Unsafe. Of five or more, excluded members vote, also under 0.5.0. Two of four cannot commit one. |
+| A committed exclusion counts at every size | Unsafe. Of five or more, excluded members vote, also under 0.5.0. Two of four cannot commit one. [A later rule](in-sync-majority.md) restricts the quorums first. |
 | A running in-sync peer of a shard vouches | Unsafe. An edit needs no shard's in-sync set. |
 | Assume that two replicas of one shard never both lose their disks | Rejected. It weakens the register's fault model, and the lost edit can be the move that separates them. |
 | A marker of a clean stop on the disk | Unsafe. A copy of the disk has it too, and a later process may have voted. |

@@ -34,4 +34,5 @@
 //	K5  learning.go  a node installs only a descendant of its value
 //	K6  quorum.go    no quorum mixes a lost vote with one from after its recovery
 //	K7  stop.go      no process has voted since a stop that enough witnesses attest
+//	K8  in_sync.go   a quorum has a majority of the members that are not excluded
 package control

@@ -8,12 +8,16 @@ import (
 	"time"
 )
 
-type nodeList struct{ ids []string }
+type nodeList struct {
+	ids                 []string
+	needsInSyncMajority bool
+}
 
 func (*nodeList) GetVersion() Version            { return Version{Revision: 1} }
 func (l *nodeList) ListNodes() []string          { return l.ids }
 func (l *nodeList) ListExcluded() []string       { return nil }
 func (l *nodeList) ListMembers() []string        { return l.ids }
+func (l *nodeList) NeedsInSyncMajority() bool    { return l.needsInSyncMajority }
 func (*nodeList) CheckSuccessor(*nodeList) error { return nil }
 
 // idleCluster delivers each report at once, unless its receiver is stopped.

@@ -41,7 +41,7 @@ func (n *Node[V]) installRecord(record Record, value V) error {
 	}
 	if record.Compare(n.state.Record) > 0 {
 		var none V
-		if err := n.Host.SaveState(State{Record: record}, none); err != nil {
+		if err := n.Host.SaveState(n.buildState(record, Vote{}), none); err != nil {
 			return err
 		}
 		n.setRecord(record, value)
@@ -52,7 +52,7 @@ func (n *Node[V]) installRecord(record Record, value V) error {
 // setRecord starts the instance that chooses the successor of record.
 func (n *Node[V]) setRecord(record Record, value V) {
 	var none V
-	n.value, n.state, n.proposed, n.round = value, State{Record: record}, none, round{}
+	n.value, n.state, n.proposed, n.round = value, n.buildState(record, Vote{}), none, round{}
 	n.isRecordRecovered = false
 	n.postponeMaintenance(0)
 	n.loadPeers()

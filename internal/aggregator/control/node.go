@@ -20,6 +20,12 @@ type Host[V any] interface {
 type State struct {
 	Record Record `json:"record"`
 	Vote
+	// AreMembersUpgraded means that every member has been seen with Report.KeepsInSyncMajority.
+	AreMembersUpgraded bool `json:"members_upgraded,omitempty"`
+}
+
+func (n *Node[V]) buildState(record Record, vote Vote) State {
+	return State{record, vote, n.state.AreMembersUpgraded}
 }
 
 // Config holds a Node's identity and environment.
@@ -62,6 +68,7 @@ type Node[V Value[V]] struct {
 // Host.SaveState, or zero. They are ignored if they belong to another value.
 func NewNode[V Value[V]](config Config[V], value V, state State, proposed V) *Node[V] {
 	n := &Node[V]{Config: config, incarnation: config.GetRandom()}
+	n.state.AreMembersUpgraded = state.AreMembersUpgraded
 	n.setRecord(BuildFirstRecord(value), value)
 	if state.Record.Version == value.GetVersion() {
 		n.state, n.proposed = state, proposed
@@ -71,6 +78,7 @@ func NewNode[V Value[V]](config Config[V], value V, state State, proposed V) *No
 
 // Advance takes every step that the node's state and the time allow, and sends the result.
 func (n *Node[V]) Advance() {
+	n.learnUpgrades()
 	n.learnRecords()
 	n.joinVotes()
 	n.finishRequests()
@@ -89,6 +97,9 @@ type Status struct {
 	IsExcluded  bool
 	// HasQuorum means that a request at this node can be expected to commit.
 	HasQuorum bool
+	// IsChangingMembers means that the node has accepted a value with other members, and has not installed a successor.
+	// The new members may already have committed further values without it.
+	IsChangingMembers bool
 	// SilentIDs lists the voters that have not reported recently.
 	SilentIDs []string
 	// ExcludedIDs is Record.Excluded.
@@ -100,6 +111,7 @@ func (n *Node[V]) GetStatus() Status {
 	status := Status{
 		IsReady: n.isReady(), IsRecovered: n.isRecovered, IsExcluded: n.isExcluded(n.ID),
 		HasQuorum: n.hasQuorum(n.isResponsive), ExcludedIDs: n.state.Record.Excluded,
+		IsChangingMembers: ChangesMembers(n.value, n.proposed),
 	}
 	for _, p := range n.peers {
 		if n.isVoter(p.id) && !n.isResponsive(p) {

@@ -26,6 +26,8 @@ type Report struct {
 	Incarnations []uint64 `json:"incarnations,omitempty"`
 	// NeedsReply asks for a report, which a receiver that finds the sender settled would not send by itself.
 	NeedsReply bool `json:"needs_reply,omitempty"`
+	// KeepsInSyncMajority is false in the reports of a release that lacks K8.
+	KeepsInSyncMajority bool `json:"keeps_in_sync_majority,omitempty"`
 	// WitnessIDs is set only in the final report of a ready voter, and becomes Stop.WitnessIDs.
 	WitnessIDs []string `json:"witness_ids,omitempty"`
 	// AttestedStop is that of the receiver's previous incarnation, if the sender is a witness of it (K7).
@@ -87,6 +89,10 @@ func (n *Node[V]) HandleReport(nodeID string, report Report) {
 	if p == nil || report.Incarnation == p.report.Incarnation && report.Index <= p.report.Index {
 		return
 	}
+	if n.isPresumedLate(p, report) {
+		p.isReportDue = true
+		return
+	}
 	if report.Incarnation != p.report.Incarnation {
 		p.recordPredecessor()
 	}
@@ -100,6 +106,14 @@ func (n *Node[V]) HandleReport(nodeID string, report Report) {
 	p.isReportDue = p.isReportDue || report.Nonce != p.report.Nonce || hasNewValue
 	p.report, p.heardAt = report, n.GetTime()
 	p.isReportDue = p.isReportDue || report.NeedsReply && n.isSettled(p)
+}
+
+// isPresumedLate reports whether report is probably from a process before the one that has just answered. Each such
+// report would otherwise count as two restarts, whose reports are late in turn at the next one. To drop a report is
+// always safe, and a later process echoes the nonce in its reply.
+func (n *Node[V]) isPresumedLate(p *peer, report Report) bool {
+	return report.Incarnation != p.report.Incarnation && report.EchoedNonce != 0 && report.EchoedNonce != p.nonce &&
+		p.isConfirmed() && n.GetTime() < p.heardAt+responseTimeout
 }
 
 func (n *Node[V]) renewNonce(p *peer) { p.nonce, p.isReportDue = n.GetRandom(), true }
@@ -117,7 +131,7 @@ func (n *Node[V]) sendReports() {
 	now, previous := n.GetTime(), n.sentReport
 	report := Report{
 		State: n.state, IsReady: n.isReady(), Incarnation: n.incarnation, Index: n.reportCount,
-		Incarnations: n.listIncarnations(), WitnessIDs: n.witnessIDs,
+		Incarnations: n.listIncarnations(), WitnessIDs: n.witnessIDs, KeepsInSyncMajority: true,
 	}
 	hasChanged := report.IsReady != previous.IsReady || !slices.Equal(report.Incarnations, previous.Incarnations) ||
 		report.Record.Compare(previous.Record) != 0 || !previous.includes(report.Vote)

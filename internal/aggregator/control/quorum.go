@@ -6,7 +6,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// With five members or more, a node recovers from a ready half. An exclusion then only records who is silent.
+// With five members or more, a node recovers from a ready half. An excluded member then keeps its vote.
 //
 // Invariant K6: two votes count together only if each report names the incarnation of the other. A node names only one
 // that has echoed its nonce, and draws a new nonce when it sees another. So each voter of a quorum had voted before it
@@ -62,13 +62,13 @@ func dropUnconfirmed(voters []*peer) []*peer {
 // hasVotes is hasQuorum under K6.
 func (n *Node[V]) hasVotes(hasVoted func(*peer) bool) bool {
 	return n.hasQuorum(hasVoted) &&
-		(!n.hasQuorumRecovery() || n.isMajority(1+len(dropUnconfirmed(n.listVoters(hasVoted)))))
+		(!n.hasQuorumRecovery() || n.isQuorum(dropUnconfirmed(n.listVoters(hasVoted))))
 }
 
 // hasMergedHalf reports whether this node holds the votes of ready peers under its record that are at least half of the
-// members. They share a voter with each quorum in which an earlier incarnation has voted, and by K6 and K2 that voter
-// holds the vote.
+// members, or of the in-sync ones (K8). They share a voter with each quorum in which an earlier incarnation has voted,
+// and by K6 and K2 that voter holds the vote.
 func (n *Node[V]) hasMergedHalf() bool {
-	isMerged := func(p *peer) bool { return p.isConfirmed() && n.hasJoinedVote(p) }
-	return n.hasQuorumRecovery() && 2*len(n.listVoters(isMerged)) >= len(n.value.ListMembers())
+	merged := n.listVoters(func(p *peer) bool { return p.isConfirmed() && n.hasJoinedVote(p) })
+	return n.canRecoverFrom(func(ids []string) bool { return 2*countListed(merged, ids) >= len(ids) })
 }

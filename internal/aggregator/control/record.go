@@ -14,8 +14,16 @@ type Value[V any] interface {
 	ListMembers() []string
 	// ListExcluded returns the nodes whose exclusion continues under this value. GetVersion depends on them.
 	ListExcluded() []string
+	// NeedsInSyncMajority reports whether K8 applies.
+	NeedsInSyncMajority() bool
 	// CheckSuccessor returns an error unless next has every signed edit of this value.
 	CheckSuccessor(next V) error
+}
+
+// ChangesMembers reports whether proposed, which may be zero, has other members than value.
+func ChangesMembers[V Value[V]](value, proposed V) bool {
+	var none V
+	return proposed != none && !slices.Equal(value.ListMembers(), proposed.ListMembers())
 }
 
 // Version identifies a value. Each commit raises it.
@@ -42,7 +50,7 @@ type Record struct {
 	// Sequence counts the changes of Excluded under Version.
 	Sequence uint64 `json:"sequence,omitempty"`
 	// Excluded lists silent members. Among fewer than five, they do not vote on the successor, so a restarted node need
-	// not wait for them.
+	// not wait for them. Of more, see K8.
 	Excluded []string `json:"excluded,omitempty"`
 }
 
@@ -76,7 +84,7 @@ func (n *Node[V]) isMajority(count int) bool { return 2*count > len(n.value.List
 // hasQuorum reports whether this node and the peers for which hasVoted is true are a quorum. Only a ready voter under
 // the same record counts.
 func (n *Node[V]) hasQuorum(hasVoted func(*peer) bool) bool {
-	return n.isVoter(n.ID) && n.isReady() && n.isMajority(1+len(n.listVoters(hasVoted)))
+	return n.isVoter(n.ID) && n.isReady() && n.isQuorum(n.listVoters(hasVoted))
 }
 
 func (n *Node[V]) listVoters(hasVoted func(*peer) bool) []*peer {

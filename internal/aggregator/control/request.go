@@ -28,8 +28,6 @@ type request[V Value[V]] struct {
 	// ballot is that of the last round that started after the request.
 	ballot      Ballot
 	isCommitted bool
-	// outgoingIDs lists the members under expected.
-	outgoingIDs []string
 }
 
 func (r *request[V]) isChange() bool { return r.value.GetVersion() != r.expected }
@@ -39,9 +37,7 @@ func (r *request[V]) isChange() bool { return r.value.GetVersion() != r.expected
 // that any other value is a successor with a later Version.
 func (n *Node[V]) CompareAndSwap(expected Version, value V, done func(installedIDs []string, err error)) {
 	deadline := n.GetTime() + requestTimeout
-	n.requests = append(n.requests, &request[V]{
-		expected: expected, value: value, done: done, deadline: deadline, outgoingIDs: n.value.ListMembers(),
-	})
+	n.requests = append(n.requests, &request[V]{expected: expected, value: value, done: done, deadline: deadline})
 }
 
 func (n *Node[V]) finishRequests() { n.requests = slices.DeleteFunc(n.requests, n.finishRequest) }
@@ -49,7 +45,8 @@ func (n *Node[V]) finishRequests() { n.requests = slices.DeleteFunc(n.requests, 
 // finishRequest calls r.done and returns true once the outcome is known, or the time is over.
 //
 // Invariant K4: an acknowledged value is installed on a majority of the members. So a node that hears from a majority
-// learns of it, without a round. The wait for the other responsive nodes only makes the edit take effect everywhere.
+// learns of it, without a round. A majority of any earlier members has Status.IsChangingMembers or a later value.
+// The wait for the other responsive nodes only makes the edit take effect everywhere.
 // A read does not wait for them: one with a full disk responds, and never installs the value.
 // A change also waits until the members that have fallen silent meanwhile are excluded: its caller may
 // restart a node next, which would otherwise have no vote until they return.
@@ -57,7 +54,7 @@ func (n *Node[V]) finishRequest(r *request[V]) bool {
 	now := n.GetTime()
 	installedIDs, memberCount, isAwaited := n.listInstalled(r.value.GetVersion())
 	switch {
-	case r.isCommitted && n.isMajority(memberCount) && n.hasOutgoingMajority(r, installedIDs):
+	case r.isCommitted && n.isMajority(memberCount):
 		r.deadline = min(r.deadline, now+installTimeout)
 		_, needsExclusion := n.planExclusion()
 		if r.isChange() && (isAwaited || needsExclusion) && now < r.deadline {
@@ -74,15 +71,6 @@ func (n *Node[V]) finishRequest(r *request[V]) bool {
 		return false
 	}
 	return true
-}
-
-// hasOutgoingMajority reports whether a majority of the members before r has installed it. Otherwise half of them could
-// confirm the previous value to each other. One that has been removed gets no later value, and does not count.
-func (n *Node[V]) hasOutgoingMajority(r *request[V], installedIDs []string) bool {
-	lackingIDs := slices.DeleteFunc(slices.Clone(r.outgoingIDs), func(id string) bool {
-		return slices.Contains(installedIDs, id) || !slices.Contains(n.value.ListNodes(), id)
-	})
-	return 2*len(lackingIDs) < len(r.outgoingIDs)
 }
 
 // listInstalled returns the nodes that have version or a later one, how many of them are members, and whether a

@@ -51,12 +51,12 @@ func (n *Node[V]) hasMergedWitnesses() bool {
 		if len(stop.WitnessIDs) == 0 {
 			return false
 		}
-		witnessCount := len(n.listVoters(func(p *peer) bool {
+		witnesses := n.listVoters(func(p *peer) bool {
 			return p.report.AttestedStop.Incarnation == stop.Incarnation && p.isConfirmed() && n.hasJoinedVote(p)
-		}))
+		})
 		// Among fewer than five, any other recovery needs every voter, so half is enough.
-		isHalf := 2*(witnessCount+1) >= len(n.value.ListMembers())
-		meetsEveryRecovery := n.isMajority(witnessCount+1) || isHalf && !n.hasQuorumRecovery()
-		return meetsEveryRecovery && 2*witnessCount > len(stop.WitnessIDs)
+		isHalf := 2*(len(witnesses)+1) >= len(n.value.ListMembers())
+		meetsEveryRecovery := n.isQuorum(witnesses) || isHalf && !n.hasQuorumRecovery()
+		return meetsEveryRecovery && 2*len(witnesses) > len(stop.WitnessIDs)
 	})
 }

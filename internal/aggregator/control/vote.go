@@ -68,7 +68,7 @@ func (n *Node[V]) saveVote(vote Vote) bool {
 	if vote.Proposal.Version != n.state.Record.Version {
 		proposed, _ = n.findValue(vote.Proposal.Version)
 	}
-	state := State{n.state.Record, vote}
+	state := n.buildState(n.state.Record, vote)
 	if n.Host.SaveState(state, proposed) != nil {
 		return false
 	}
@@ -80,21 +80,23 @@ func (n *Node[V]) saveVote(vote Vote) bool {
 //
 // Invariant K2: a ready node holds every vote that an earlier incarnation of it cast under its record. A disk can be
 // old without looking it, so it proves nothing. But each vote was first saved by its proposer, which is a voter, and
-// this node has since merged the state of every voter, or of a ready half (K6). Of an even number of members, a quorum
-// has two that have lost nothing, so under K6 all voters but one are enough too. If none of them had a proposal, the
-// record had no successor when this process started, so no earlier incarnation can have voted under a later record
-// (isRecovered). After a clean stop, its witnesses hold the votes too (K7).
+// this node has since merged the state of every voter, or of a ready half (K6). Under K6 it is also enough if each
+// quorum has more merged voters than can have lost data, as with all but one of an even number. If none of them had a
+// proposal, the record had no successor when this process started, so no earlier incarnation can have voted under a
+// later record (isRecovered). After a clean stop, its witnesses hold the votes too (K7).
 func (n *Node[V]) isReady() bool {
 	if n.isRecovered || n.isRecordRecovered {
 		return true
 	}
-	awaitedCount := 0
+	var awaited []*peer
 	for _, p := range n.peers {
 		if !p.isMerged && n.isVoter(p.id) {
-			awaitedCount++
+			awaited = append(awaited, p)
 		}
 	}
-	return awaitedCount == 0 || awaitedCount == 1 && n.hasQuorumRecovery() && len(n.value.ListMembers())%2 == 0
+	maxLostCount := (len(n.value.ListMembers()) - 1) / 2
+	return len(awaited) == 0 ||
+		n.canRecoverFrom(func(ids []string) bool { return len(ids)/2+1-countListed(awaited, ids) > maxLostCount })
 }
 
 // restartRecovery asks every peer again, because one is recovering too. That one may be a proposer that has lost its

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -179,6 +180,17 @@ func (r *Register) InstallUnsigned(ctx context.Context, catalog *chain.Catalog) 
 	return err
 }
 
+// mustContinueExclusions reports whether the forced value next needs the exclusions in force. Without them, excluded
+// members could commit edits without the in-sync ones, from which a member on an old disk would then recover. Only the
+// operator's assertion that an in-sync member is lost rules that out.
+func (r *Register) mustContinueExclusions(next *Value) bool {
+	isLostInSync := func(id string) bool {
+		return !slices.Contains(next.nodeIDs, id) && !slices.Contains(r.GetStatus().ExcludedIDs, id)
+	}
+	return next.Snapshot != nil && next.version.Compare(r.content.version) > 0 &&
+		!slices.ContainsFunc(r.content.memberIDs, isLostInSync)
+}
+
 // installValue installs the result of build if it is later than the installed value.
 func (r *Register) installValue(
 	ctx context.Context, build func(current *Value) (*Value, error),
@@ -190,6 +202,9 @@ func (r *Register) installValue(
 		}
 		if err == nil {
 			err = r.content.CheckSuccessor(next)
+		}
+		if err == nil && r.mustContinueExclusions(next) {
+			next, err = r.continueExclusions(next, nil)
 		}
 		if err != nil {
 			finish(nil, refusal.New(refusal.Conflict, "%v", err))

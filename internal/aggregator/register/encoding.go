@@ -93,6 +93,7 @@ func encodeReport(report control.Report) *wire.RegisterReport {
 		Incarnation: report.Incarnation, Index: report.Index, Nonce: report.Nonce, EchoedNonce: report.EchoedNonce,
 		NeedsReply: report.NeedsReply, Incarnations: report.Incarnations, WitnessIds: report.WitnessIDs,
 		AttestedIncarnation: report.AttestedStop.Incarnation, AttestedWitnessIds: report.AttestedStop.WitnessIDs,
+		KeepsInSyncMajority: report.KeepsInSyncMajority, AreMembersUpgraded: report.AreMembersUpgraded,
 	}
 }
 
@@ -107,6 +108,7 @@ func decodeReport(encoded *wire.RegisterReport) control.Report {
 		Incarnations: encoded.Incarnations, WitnessIDs: encoded.WitnessIds,
 		AttestedStop: control.Stop{Incarnation: encoded.AttestedIncarnation, WitnessIDs: encoded.AttestedWitnessIds},
 	}
+	report.KeepsInSyncMajority, report.AreMembersUpgraded = encoded.KeepsInSyncMajority, encoded.AreMembersUpgraded
 	report.Record, report.Proposal = decodeRecord(encoded.Record), decodeRecord(encoded.Proposal)
 	report.Promised = control.Ballot{Number: encoded.PromisedNumber, ID: encoded.PromisedId}
 	report.Accepted = control.Ballot{Number: encoded.AcceptedNumber, ID: encoded.AcceptedId}

@@ -184,6 +184,11 @@ func (r *Register) saveInBundle(value *Value) {
 
 func (h host) SaveState(state control.State, proposed *Value) error {
 	saved := savedVote{State: state}
+	if control.ChangesMembers(h.content.Value, proposed) { // Readers must see this before any peer sees the vote.
+		status := *h.GetStatus()
+		status.IsChangingMembers = true
+		h.status.Store(&status)
+	}
 	if proposed != nil {
 		saved.Proposed = encodeValue(proposed, h.content.Value)
 	}

@@ -37,6 +37,7 @@ type testNode struct {
 	atomic.Pointer[Register]
 	bundlePath, dataDirectory string
 	stop                      func()
+	isCutOff                  atomic.Bool
 	// stateEpoch is that of the newest state on the disk.
 	stateEpoch atomic.Uint64
 }
@@ -102,7 +103,9 @@ func (f *fixture) restartNode(index int) {
 			for size := int64(proto.Size(message)); size > f.maxMessageBytes.Load(); {
 				size = max(size, f.maxMessageBytes.Swap(size))
 			}
-			if target := f.getRegister(int(id[1] - '0')); target != nil {
+			targetIndex := int(id[1] - '0')
+			isCut := node.isCutOff.Load() || f.nodes[targetIndex].isCutOff.Load()
+			if target := f.getRegister(targetIndex); target != nil && !isCut {
 				target.HandleMessage(bundle.ID, message)
 			}
 		},

@@ -105,6 +105,11 @@ func (v *Value) ListMembers() []string { return v.memberIDs }
 // ListExcluded implements control.Value.
 func (v *Value) ListExcluded() []string { return v.excludedIDs }
 
+// NeedsInSyncMajority implements control.Value. Five replicas exclude nobody, and serve with any three of them.
+func (v *Value) NeedsInSyncMajority() bool {
+	return v.Catalog.ReplicationFactor < chain.QuorumRecoveryCount
+}
+
 func (v *Value) getTag() string { return fmt.Sprintf("%d-%s", v.version.Revision, v.version.Hash) }
 
 // CheckSuccessor implements control.Value. Descent is not enough: an unsigned catalog has no header, and the merge of

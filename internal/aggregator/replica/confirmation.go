@@ -55,8 +55,12 @@ func (n *Node) countMembers(predicate func(*peer) bool) (count int) {
 	return count
 }
 
-// isCatalogRecovered reports whether R6 holds, and R3 for a sole replica.
+// isCatalogRecovered reports whether R6 holds, and R3 for a sole replica. A node that has voted for other members does
+// not count, since those acknowledge later edits without the present ones.
 func (n *Node) isCatalogRecovered() bool {
+	if n.IsChangingMembers != nil && n.IsChangingMembers() {
+		return false
+	}
 	return n.hasMergedCatalog && !slices.ContainsFunc(n.heldShards, func(sh *shard) bool { return !n.canRecover(sh) })
 }
 

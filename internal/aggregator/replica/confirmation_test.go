@@ -78,3 +78,18 @@ func TestNodeWithAnUnrecoveredCatalogTrustsNoNewStore(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatHasVotedForOtherMembersConfirmsNoCatalog(t *testing.T) {
+	for _, isChanging := range []bool{false, true} {
+		f := newRepairFixture(t, 1)
+		f.node.hasMergedCatalog, f.node.IsChangingMembers = true, func() bool { return isChanging }
+		isConfirmed := false
+		f.node.ConfirmCatalog(func(result bool) { isConfirmed = result })
+		f.advanceTime(time.Millisecond)
+		f.receiveReply("b", nil)
+		f.advanceTime(time.Millisecond)
+		if isConfirmed == isChanging {
+			t.Errorf("isChanging is %v, and isConfirmed is %v", isChanging, isConfirmed)
+		}
+	}
+}

@@ -9,12 +9,12 @@ import (
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
-// restartBesideDeadMembers ends and starts one of five members, after two others have died. It returns the result of a
+// restartBesideDeadMembers ends and starts one member, after two others have died. It returns the result of a
 // request that needs a confirmed catalog, at a member that has run throughout.
 func restartBesideDeadMembers(
-	t *testing.T, endProcess func(*fixture, *localcluster.Aggregator),
+	t *testing.T, options fixtureOptions, endProcess func(*fixture, *localcluster.Aggregator),
 ) (*fixture, func() error) {
-	f := startFixture(t, fixtureOptions{aggregatorCount: 5, replicationFactor: 5})
+	f := startFixture(t, options)
 	f.sellAndSync(2)
 	f.Aggregators[0].Kill()
 	f.Aggregators[1].Kill()
@@ -27,7 +27,8 @@ func restartBesideDeadMembers(
 }
 
 func TestCatalogIsConfirmedAfterACleanStopBesideDeadMembers(t *testing.T) {
-	f, requestCatalog := restartBesideDeadMembers(t, func(f *fixture, a *localcluster.Aggregator) {
+	options := fixtureOptions{aggregatorCount: 5, replicationFactor: 5}
+	f, requestCatalog := restartBesideDeadMembers(t, options, func(f *fixture, a *localcluster.Aggregator) {
 		f.requireNoError(a.Stop())
 	})
 	f.waitUntil(requestCatalog)
@@ -35,10 +36,19 @@ func TestCatalogIsConfirmedAfterACleanStopBesideDeadMembers(t *testing.T) {
 }
 
 func TestCatalogIsConfirmedAfterACrashBesideDeadMembers(t *testing.T) {
+	f, requestCatalog := restartBesideDeadMembers(t, fixtureOptions{aggregatorCount: 5, replicationFactor: 3}, killProcess)
+	f.waitUntil(requestCatalog)
+	f.addToken("ann")
+}
+
+// See journal/bugs/restart-beside-a-lost-site-stops-queries.md.
+func TestCatalogIsConfirmedAfterACrashBesideHalfOfTheMembers(t *testing.T) {
 	if knownbug.ExpectFailure(t, "reaches no majority") {
 		return
 	}
-	f, requestCatalog := restartBesideDeadMembers(t, func(_ *fixture, a *localcluster.Aggregator) { a.Kill() })
+	f, requestCatalog := restartBesideDeadMembers(t, fixtureOptions{aggregatorCount: 4}, killProcess)
 	time.Sleep(5 * time.Second)
 	f.requireNoError(requestCatalog())
 }
+
+func killProcess(_ *fixture, a *localcluster.Aggregator) { a.Kill() }

@@ -78,8 +78,13 @@ var plantedRegisterBugs = []plantedBug{
 }
 
 var plantedStopBugs = []plantedBug{
-	{"two sets of witnesses are disjoint", "../control/stop.go", " && 2*witnessCount > len(stop.WitnessIDs)", ""},
-	{"any count of witnesses is enough", "../control/stop.go", "n.isMajority(witnessCount+1) ||", "true ||"},
+	{"two sets of witnesses are disjoint", "../control/stop.go", " && 2*len(witnesses) > len(stop.WitnessIDs)", ""},
+	{"any count of witnesses is enough", "../control/stop.go", "n.isQuorum(witnesses) ||", "true ||"},
+}
+
+var plantedInSyncBugs = []plantedBug{
+	{"a quorum needs no in-sync majority", "../control/in_sync.go", "2*inSyncCount > len(inSyncIDs)", "inSyncCount >= 0"},
+	{"one merged voter of each quorum is enough", "../control/vote.go", "> maxLostCount", "> min(1, maxLostCount)"},
 }
 
 var failurePattern = regexp.MustCompile(`seed \d+: at .*`)
@@ -115,6 +120,16 @@ func TestPlantedRegisterBugsAreCaught(t *testing.T) {
 
 func TestPlantedStopBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestNoProcessRecoversFromAStopThatAnEditHasFollowed", plantedStopBugs)
+}
+
+func TestPlantedInSyncBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestNoProcessRecoversFromInSyncMembersThatMissedAnEdit", plantedInSyncBugs)
+}
+
+func TestPlantedMembershipBugIsCaught(t *testing.T) {
+	requireFailures(t, "TestOutgoingMembersConfirmNoCatalogAfterAnEditOfTheNewOnes", []plantedBug{
+		{"a vote for other members is ignored", "../control/node.go", "ChangesMembers(n.value, n.proposed)", "false"},
+	})
 }
 
 func TestPlantedReservedVersionBugsAreCaught(t *testing.T) {

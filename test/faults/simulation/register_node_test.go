@@ -13,9 +13,10 @@ import (
 type modelCatalog struct {
 	version control.Version
 	// headers has one bit for each signed edit that the catalog includes.
-	headers            *big.Int
-	nodeIDs, memberIDs []string
-	excludedIDs        []string
+	headers             *big.Int
+	nodeIDs, memberIDs  []string
+	excludedIDs         []string
+	needsInSyncMajority bool
 }
 
 var (
@@ -27,6 +28,7 @@ func (c *modelCatalog) GetVersion() control.Version { return c.version }
 func (c *modelCatalog) ListNodes() []string         { return c.nodeIDs }
 func (c *modelCatalog) ListMembers() []string       { return c.memberIDs }
 func (c *modelCatalog) ListExcluded() []string      { return c.excludedIDs }
+func (c *modelCatalog) NeedsInSyncMajority() bool   { return c.needsInSyncMajority }
 
 func (c *modelCatalog) CheckSuccessor(next *modelCatalog) error {
 	if !next.includes(c) {
@@ -201,6 +203,7 @@ func (n *registerNode) commitCatalog(expected, next *modelCatalog, onAck func())
 			w.reportFailure("%s acknowledges a request on the outdated revision %d", n.id, expected.version.Revision)
 		default:
 			w.checkMajorityInstalled(n, next)
+			w.checkNoOutdatedHalf(next)
 			onAck()
 		}
 	})

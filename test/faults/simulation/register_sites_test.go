@@ -3,8 +3,6 @@ package simulation
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRegisterHoldsWithSixAndNineMembers(t *testing.T) {
@@ -14,10 +12,7 @@ func TestRegisterHoldsWithSixAndNineMembers(t *testing.T) {
 
 // Nine idle members need about 350 events a second. See journal/bugs/register-traffic-grows-during-restarts.md.
 func TestRepeatedRestartsKeepTheRegistersTrafficBounded(t *testing.T) {
-	if knownbug.ExpectFailure(t, `restart \d+ causes \d+ events`) {
-		return
-	}
-	const maxEventsPerRestart = 50_000
+	const maxEventsPerRestart = 10_000
 	w := newHealthyRegisterWorld(0, 9)
 	w.isHealed, w.lossRate, w.delayRate = false, 0.15, 0.02
 	for index := range 40 {

@@ -109,6 +109,50 @@ func TestNoProcessRecoversFromAStopThatAnEditHasFollowed(t *testing.T) {
 	}, "clean stop", "recovery")
 }
 
+// See journal/bugs/forced-removal-bypasses-witnesses.md. Three members need no witness for the same result.
+func TestNoProcessRecoversFromAnInSyncMemberThatAForcedEditHasRemoved(t *testing.T) {
+	if knownbug.ExpectFailure(t, "recovers under") {
+		return
+	}
+	w := newHealthyRegisterWorld(1, 3)
+	w.isHealed, w.isIntact = false, false // Links can be cut, and a record needs no vote.
+	n := w.nodes[1]
+	w.nodes[3].process = nil // The node that is no member would pass the forced catalog on.
+	w.isolateNodes(w.nodes[:1])
+	w.runUntil(w.now + 2*maxOutage)
+	image := n.registerDisk
+	w.isolateNodes(w.nodes[2:3])
+	w.forceMembers(w.nodes[:2])
+	w.isolateNodes(w.nodes[:1])
+	w.requireNoRecoveryFromImage(t, n, image)
+}
+
+// forceMembers installs a catalog with only these members on them, without a vote.
+func (w *registerWorld) forceMembers(members []*registerNode) {
+	forced := w.buildSignedChild(members[len(members)-1].catalog)
+	forced.memberIDs = forced.nodeIDs[:len(members)]
+	for _, n := range members {
+		n.runStep(func() {
+			if err := n.process.InstallValue(forced); err != nil {
+				w.reportFailure("%s installs no forced catalog: %v", n.id, err)
+			}
+		})
+	}
+	w.runUntil(w.now + 2*maxOutage)
+}
+
+func (w *registerWorld) requireNoRecoveryFromImage(t *testing.T, n *registerNode, image registerDisk) {
+	expected := n.getRecord()
+	n.process, n.registerDisk = nil, image
+	n.startProcess()
+	for next, deadline := w.now, w.now+2*maxOutage; next < deadline; next += time.Millisecond {
+		w.runUntil(next)
+		if n.process.GetStatus().IsRecovered && n.getRecord().Compare(expected) < 0 {
+			t.Fatalf("%s recovers under %v after %v", n.id, n.getRecord(), expected)
+		}
+	}
+}
+
 // The holder of the root key removes the witnesses without a vote, so none of them sees the process in between.
 func TestNoProcessRecoversFromWitnessesThatAForcedEditHasRemoved(t *testing.T) {
 	if knownbug.ExpectFailure(t, "recovers under") {
@@ -126,26 +170,7 @@ func TestNoProcessRecoversFromWitnessesThatAForcedEditHasRemoved(t *testing.T) {
 
 	w.isolateNodes(witnesses)
 	n.startProcess()
-	forced := w.buildSignedChild(n.catalog)
-	forced.memberIDs, forced.excludedIDs = []string{"a", "b", "c"}, nil
-	for _, node := range remaining {
-		node.runStep(func() {
-			if err := node.process.InstallValue(forced); err != nil {
-				t.Fatal(err)
-			}
-		})
-	}
-	w.runUntil(w.now + 2*maxOutage)
-	expected := n.getRecord()
-
-	n.process = nil
+	w.forceMembers(remaining)
 	w.isolateNodes(w.nodes[:2])
-	n.registerDisk = image
-	n.startProcess()
-	for next, deadline := w.now, w.now+2*maxOutage; next < deadline; next += time.Millisecond {
-		w.runUntil(next)
-		if n.process.GetStatus().IsRecovered && n.getRecord().Compare(expected) < 0 {
-			t.Fatalf("%s recovers under %v after %v", n.id, n.getRecord(), expected)
-		}
-	}
+	w.requireNoRecoveryFromImage(t, n, image)
 }

@@ -172,6 +172,24 @@ func (w *registerWorld) checkMajorityInstalled(n *registerNode, acknowledged *mo
 	}
 }
 
+// checkNoOutdatedHalf checks that no half of the members of an earlier catalog could confirm that to each other.
+func (w *registerWorld) checkNoOutdatedHalf(acknowledged *modelCatalog) {
+	for _, outdated := range w.nodes {
+		catalog := outdated.catalog
+		confirmingIDs := slices.DeleteFunc(slices.Clone(catalog.memberIDs), func(id string) bool {
+			n := w.getNode(id)
+			if n.process == nil || n.hasLostData || w.highestInstalled[id].Compare(catalog.version) > 0 {
+				return true
+			}
+			return n.process.GetStatus().IsChangingMembers
+		})
+		if w.isIntact && catalog.version.Compare(acknowledged.version) < 0 && 2*len(confirmingIDs) >= len(catalog.memberIDs) {
+			w.reportFailure("%v can confirm revision %d after the acknowledgement of %d",
+				confirmingIDs, catalog.version.Revision, acknowledged.version.Revision)
+		}
+	}
+}
+
 // isConverged reports whether every node is ready under one record that includes every holder's catalog.
 func (w *registerWorld) isConverged() bool {
 	first := w.nodes[0]
@@ -201,9 +219,6 @@ func runRegisterSeed(seed uint64) *scheduler { return newRegisterWorld(seed).run
 func (w *registerWorld) runFaults() *scheduler {
 	w.drawNetworkRates()
 	w.saveFaultRate = []float64{0, 0.02, 0.05, 0.15}[w.random.IntN(4)]
-	if len(w.nodes) > 7 {
-		w.eventLimit *= 3 // See TestRepeatedRestartsKeepTheRegistersTrafficBounded.
-	}
 	w.scheduleRepeatedly(500*time.Millisecond<<w.random.IntN(3), w.injectFault)
 	w.scheduleRepeatedly(8*time.Second, w.recoverForks)
 	w.runUntil(faultDuration)
