@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// maxHandBackBytes holds the largest list of categories and 20,000 headers.
-	maxHandBackBytes = 16 << 20
 	// firstUploadDelay lets a header arrive that a peer has committed just now. After it, one more of the gateways that
 	// hold the header starts to upload it in each uploadInterval, so a slow or silent one delays the others only so long.
 	firstUploadDelay = 200 * time.Millisecond
@@ -177,7 +175,7 @@ func (h *handBack) receiveUpdate(heldHeader signed.Hash) (encoded []byte, err er
 		if message.GetFragment() == nil || message.RequestId != 0 {
 			continue
 		}
-		if err := transport.CheckFragmentSize(message.GetFragment(), maxHandBackBytes); err != nil {
+		if err := transport.CheckFragmentSize(message.GetFragment(), chain.MaxCatalogBytes); err != nil {
 			return nil, err
 		}
 		encoded, progress, err = uploads.addFragment(h.storeID, 0, message.GetFragment())

@@ -67,15 +67,25 @@ func (c *Catalog) Resolve() error {
 
 // CheckDecodingLimits refuses JSON that would take too much memory to decode as a catalog.
 func CheckDecodingLimits(data []byte) error {
-	if len(data) > MaxCatalogBytes {
-		return fmt.Errorf("catalog has %d bytes; the limit is %d", len(data), MaxCatalogBytes)
+	return checkLimits(data, MaxCatalogBytes, maxListEntries)
+}
+
+// CheckReservedLimits is CheckDecodingLimits without the room that is reserved for revocations, which holds over 1,000.
+func CheckReservedLimits(data []byte) error {
+	const reserveDivisor = 64
+	return checkLimits(data, MaxCatalogBytes-MaxCatalogBytes/reserveDivisor, maxListEntries-maxListEntries/reserveDivisor)
+}
+
+func checkLimits(data []byte, maxBytes, maxEntries int) error {
+	if len(data) > maxBytes {
+		return fmt.Errorf("catalog has %d bytes; the limit is %d", len(data), maxBytes)
 	}
 	// This upper bound of countListEntries is ten times faster.
-	if bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{"))+bytes.Count(data, []byte(",")) <= maxListEntries {
+	if bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{"))+bytes.Count(data, []byte(",")) <= maxEntries {
 		return nil
 	}
-	if count := countListEntries(data); count > maxListEntries {
-		return fmt.Errorf("catalog has %d list entries; the limit is %d", count, maxListEntries)
+	if count := countListEntries(data); count > maxEntries {
+		return fmt.Errorf("catalog has %d list entries; the limit is %d", count, maxEntries)
 	}
 	return nil
 }

@@ -121,7 +121,7 @@ func (o *Operator) buildProposal(ctx context.Context, current *record, edit cata
 	}
 	proposed.Catalog = current.Catalog
 	if proposed.Snapshot != current.Snapshot {
-		if err := proposed.Snapshot.CheckSize(); err != nil {
+		if err := proposed.Snapshot.CheckGrowth(current.Snapshot); err != nil {
 			return nil, fmt.Errorf("the edit is too large: %w", err)
 		}
 		proposed.Catalog, err = proposed.Snapshot.BuildCatalog()

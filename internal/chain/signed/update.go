@@ -72,6 +72,18 @@ func DecodeUpdate(data []byte) (*Update, error) {
 // the limits while its result is not.
 func (s *Snapshot) CheckSize() error { return chain.CheckDecodingLimits(s.BuildUpdate(nil).Encode()) }
 
+// CheckGrowth is CheckSize for a child of parent, which may be nil. Only an edit that revokes a credential, or shrinks
+// the catalog, may end in the room that is reserved for revocations.
+func (s *Snapshot) CheckGrowth(parent *Snapshot) error {
+	encoded, head := s.BuildUpdate(nil).Encode(), s.Head()
+	err := chain.CheckReservedLimits(encoded)
+	revokes := len(head.RevokedSerials)+len(head.RevokedTokenDigests)+len(head.RevokedUserDigests) > 0
+	if err != nil && (revokes || parent != nil && len(encoded) < len(parent.BuildUpdate(nil).Encode())) {
+		return chain.CheckDecodingLimits(encoded)
+	}
+	return err
+}
+
 // BuildUpdate returns the objects of s that base lacks. It is whole if base is nil or s does not contain its head.
 func (s *Snapshot) BuildUpdate(base *Snapshot) *Update {
 	if !s.Contains(base.HeadHash()) {
