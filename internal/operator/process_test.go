@@ -199,7 +199,7 @@ func TestNodeThatReceivesShardsPassesReadiness(t *testing.T) {
 			return nil
 		})
 	})
-	endpoint := client.NewAggregator(p.Aggregators[3].HTTPAddress, p.AnalystToken)
+	endpoint := client.NewAggregator(p.Aggregators[3].HTTPAddress, p.OperatorToken)
 	defer endpoint.Close()
 	requireNoError(t, localcluster.WaitUntil(p.ctx, func() error {
 		var status struct{ Shards []struct{ Ready bool } }

@@ -47,7 +47,7 @@ func TestMoveIsCancelledWhileAReplicaOfItIsDown(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, 20*time.Second)
 	defer cancel()
-	endpoint := client.NewEndpoint(replaced.HTTPAddress, p.AnalystToken)
+	endpoint := client.NewEndpoint(replaced.HTTPAddress, p.OperatorToken)
 	defer endpoint.Close()
 	// The revision that starts the move follows the line.
 	requireNoError(t, localcluster.WaitUntil(ctx, func() error {

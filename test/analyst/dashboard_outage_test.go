@@ -102,16 +102,15 @@ func checkAggregatorFaults(p *page, aggregators []*localcluster.Aggregator) {
 	p.waitForText("#live", "Not updating")
 	p.waitForText("#total-sales", "Sales 12,780.00")
 
-	// One aggregator responds, without a quorum. Only a new view has no earlier figures to keep.
+	// One aggregator responds, without a quorum. It can confirm no token.
 	aggregators[0].Resume()
-	p.waitForText("#connection", "Not updated since", "Too few servers respond")
+	p.waitForText("#connection", "Not updated since", "The servers cannot answer right now")
 	p.waitForText("#live", "Not updating")
 	p.waitForText("#total-sales", "Sales 12,780.00")
 	p.selectOption("compare", "none")
-	p.waitForText("#coverage", "Unavailable", "3 stores unavailable")
+	p.waitForText("#connection", "The servers cannot answer right now")
 	p.waitForText("#live", "Not updating")
-	p.waitForText("#total-sales", "Sales Unavailable")
-	p.waitForText("#series", "Unavailable")
+	p.waitForText("main", "Your last choice has not loaded")
 
 	aggregators[0].Kill()
 	aggregators[1].Resume()

@@ -278,8 +278,8 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	cluster.Aggregators[2].Kill()
 	reply, _ = server.callEndpoint("POST /v1/query", analyst, "{"+dates+"}", 503)
 	requireSubstrings(t, reply, `"code":"unavailable"`)
-	reply, _ = server.callEndpoint("POST /v1/query", analyst, "{"+dates+`,"allow_partial":true}`, 200)
-	requireSubstrings(t, reply, `"unavailable":["N1","N2","S1"]`, `"versions":{}`)
+	reply, _ = server.callEndpoint("POST /v1/query", analyst, "{"+dates+`,"allow_partial":true}`, 503)
+	requireSubstrings(t, reply, `"code":"unavailable"`, "reaches no majority")
 	server.callEndpoint("POST /v1/admin/barrier", operator,
 		fmt.Sprintf(`{"placement_number":%d}`, catalog.Placement.Number), 503)
 }

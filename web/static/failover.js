@@ -140,8 +140,26 @@ async function monitorAttempt(attempt, otherURLs, maxSilenceMs) {
 }
 
 /**
+ * Resolves once the aggregators of all attempts ignore a probe for MAX_PROBE_DELAY_MS, or signal is aborted.
+ * @type {(attempts: Attempt[], signal: AbortSignal) => Promise<null>}
+ */
+async function waitForSilence(attempts, signal) {
+  for (let isAnswered = true; isAnswered && !signal.aborted; ) {
+    isAnswered = false;
+    for (const { baseURL } of attempts) {
+      probeAggregator(baseURL).then(() => {
+        isAnswered = true;
+      });
+    }
+    await sleep(MAX_PROBE_DELAY_MS);
+  }
+  return null;
+}
+
+/**
  * Tries the aggregators in turn: the next one at once after a failure, and beside a stalled one. Returns the first
- * reply with a status below 500, or else the last reply, or null. The caller must abort signal afterwards.
+ * reply with a status below 500, or else the last reply once the others are silent, or null.
+ * The caller must abort signal afterwards.
  * @type {(fetchReply: FetchReply, maxSilenceMs: number, signal: AbortSignal) => Promise<Reply | null>}
  */
 export async function raceAggregators(fetchReply, maxSilenceMs, signal) {
@@ -169,11 +187,13 @@ export async function raceAggregators(fetchReply, maxSilenceMs, signal) {
     monitors = untriedURLs.length > 0 ? [monitorAttempt(attempt, untriedURLs, maxSilenceMs)] : [];
   }
 
+  /** @type {Reply | null} */
   let lastReply = null;
   startAttempt(untriedURLs[0]);
   while (outcomes.size > 0) {
-    const event = await Promise.race([...outcomes.values(), ...monitors]);
-    if (signal.aborted) break;
+    const silences = lastReply && untriedURLs.length === 0 ? [waitForSilence([...outcomes.keys()], signal)] : [];
+    const event = await Promise.race([...outcomes.values(), ...monitors, ...silences]);
+    if (signal.aborted || event === null) break;
     if (typeof event === 'object') {
       outcomes.delete(event.attempt);
       lastReply = event.reply ?? lastReply;

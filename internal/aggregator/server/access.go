@@ -13,7 +13,6 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/audit"
 	"github.com/storesum/storesum/internal/aggregator/export"
 	"github.com/storesum/storesum/internal/aggregator/query"
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -174,31 +173,15 @@ func isQueryRoute(route route) bool {
 }
 
 // needsConfirmedCatalog is false for the routes through which an operator finds and repairs what a node lacks. No
-// catalog revokes the operator token. The output directory's analyst token gets the node's own status.
+// catalog revokes the operator token.
 func needsConfirmedCatalog(principal *access.Principal, route route) bool {
-	if principal.IsOperator() {
-		return route.permission == permitAnalyst && route.pattern != "GET /v1/stores"
-	}
-	return !isDirectoryToken(principal) || route.pattern != "GET /v1/status"
-}
-
-func isDirectoryToken(principal *access.Principal) bool {
-	return principal.Name == chain.SharedTokenName || principal.Name == chain.DirectoryTokenName
-}
-
-func hasVersions(result *model.Result) bool {
-	for range result.IterateVersions() {
-		return true
-	}
-	return false
+	return !principal.IsOperator() || route.permission == permitAnalyst && route.pattern != "GET /v1/stores"
 }
 
 // executeInScope restricts queries to the caller's stores and calls execute. It returns the scope under the revision
-// in force afterwards. That is confirmed, unless the caller has the output directory's token, and the answer is an
-// outage report: it only lists stores as unavailable. A catalog that lacks the token's revocation has no store id that
-// the token could not read.
+// in force afterwards, which is confirmed.
 func (h *handler) executeInScope(
-	e *exchange, queries []model.Query, execute func(context.Context) (isOutageReport bool, err error),
+	e *exchange, queries []model.Query, execute func(context.Context) error,
 ) (*access.Scope, error) {
 	c := e.getCaller()
 	if len(queries) <= query.MaxBatchSize {
@@ -219,14 +202,12 @@ func (h *handler) executeInScope(
 	}
 	catalog, isPending := h.Tokens.GetCatalog(), c.confirmation != nil
 	ctx := query.WithRefusals(scope.RestrictContext(e.request.Context()), queryErrors)
-	isOutageReport, err := execute(ctx)
-	confirmationErr := h.awaitConfirmation(e.request.Context(), c)
-	switch {
-	case c.isUnconfirmed && isDirectoryToken(c.Principal) && isOutageReport:
-	case confirmationErr != nil:
-		return nil, confirmationErr
-	case isPending && h.Tokens.GetCatalog() != catalog: // The result may predate the catalog that was confirmed.
-		_, err = execute(ctx)
+	err = execute(ctx)
+	if err := h.awaitConfirmation(e.request.Context(), c); err != nil {
+		return nil, err
+	}
+	if isPending && h.Tokens.GetCatalog() != catalog { // The result may predate the catalog that was confirmed.
+		err = execute(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -243,9 +224,9 @@ func (h *handler) executeInScope(
 // executeQuery returns the result that the caller may see, and sets request to the query that it answers.
 func (h *handler) executeQuery(e *exchange, request *model.Query) (result *model.Result, err error) {
 	queries := []model.Query{*request}
-	scope, err := h.executeInScope(e, queries, func(ctx context.Context) (_ bool, err error) {
+	scope, err := h.executeInScope(e, queries, func(ctx context.Context) (err error) {
 		result, err = h.Executor.Execute(ctx, e.reservation, &queries[0])
-		return err == nil && result.Status == model.StatusPartial && !hasVersions(result), err
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -265,9 +246,9 @@ func (h *handler) executeBatch(e *exchange, queries []model.Query) (batch *query
 	if knownTag != 0 {
 		knownTag ^= e.getCaller().GetScope().TagMask
 	}
-	scope, err := h.executeInScope(e, queries, func(ctx context.Context) (_ bool, err error) {
+	scope, err := h.executeInScope(e, queries, func(ctx context.Context) (err error) {
 		batch, err = h.Executor.ExecuteBatch(ctx, e.reservation, queries, knownTag)
-		return err == nil && len(batch.Versions) == 0 && batch.Unavailable.Count() > 0, err
+		return err
 	})
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -31,8 +32,8 @@ type Store struct {
 // Nodes is the set of nodes that a command contacts.
 type Nodes struct {
 	Aggregators []*client.Endpoint
-	// OperatorAggregators is empty, or Aggregators with the operator token. A node without a majority lists the stores
-	// only to that token.
+	// OperatorAggregators is empty, or Aggregators with the operator token. A node without a majority answers only
+	// that token.
 	OperatorAggregators []*client.Endpoint
 	Stores              []Store
 	// Timeout bounds the wait for each node.
@@ -85,7 +86,7 @@ type StatusReport struct {
 func (n *Nodes) GetStatus(ctx context.Context) StatusReport {
 	listStatuses := func(endpoints []*client.Endpoint) []NodeStatus {
 		statuses := []NodeStatus{}
-		for index, reply := range callAll(ctx, n.Timeout, endpoints, fetchStatus) {
+		for index, reply := range callAll(ctx, n.Timeout, endpoints, n.fetchStatus) {
 			statuses = append(statuses, NodeStatus{URL: endpoints[index].GetURL(), Status: reply.value})
 			if reply.err != nil {
 				statuses[index].Error = reply.err.Error()
@@ -128,8 +129,14 @@ func (n *Nodes) addStores(ctx context.Context, report *StatusReport) {
 	}
 }
 
-func fetchStatus(endpoint *client.Endpoint, ctx context.Context) (status json.RawMessage, err error) {
+// fetchStatus repeats the request with the operator token if an aggregator cannot confirm the other one.
+func (n *Nodes) fetchStatus(endpoint *client.Endpoint, ctx context.Context) (status json.RawMessage, err error) {
 	err = endpoint.Call(ctx, http.MethodGet, "/v1/status", nil, &status)
+	var refusal *client.Error
+	if index := slices.Index(n.Aggregators, endpoint); index >= 0 && len(n.OperatorAggregators) > 0 &&
+		errors.As(err, &refusal) && refusal.Code == client.CodeUnavailable {
+		err = n.OperatorAggregators[index].Call(ctx, http.MethodGet, "/v1/status", nil, &status)
+	}
 	return status, err
 }
 

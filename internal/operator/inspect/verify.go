@@ -131,7 +131,7 @@ func (r *verifyRound) addFailure(aggregator *client.Endpoint, err error) {
 // omits.
 func (r *verifyRound) readStatuses(ctx context.Context, n *Nodes, chainRevision uint64) {
 	replicaIDs := map[string]bool{}
-	for index, reply := range callAll(ctx, n.Timeout, n.Aggregators, fetchStatus) {
+	for index, reply := range callAll(ctx, n.Timeout, n.Aggregators, n.fetchStatus) {
 		var status aggregatorStatus
 		if reply.err == nil {
 			reply.err = json.Unmarshal(reply.value, &status)

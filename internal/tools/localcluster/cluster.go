@@ -64,6 +64,8 @@ type Cluster struct {
 	// BundleDirectory is the output directory of storesum init.
 	BundleDirectory string
 	AnalystToken    string
+	// OperatorToken also gets the status of an aggregator that reaches no majority.
+	OperatorToken string
 
 	options         Options
 	aggregatorClock atomic.Pointer[time.Time]
@@ -108,6 +110,9 @@ func (c *Cluster) initializeChain(ctx context.Context) (err error) {
 		return err
 	}
 	c.AnalystToken, err = bundle.ReadToken(filepath.Join(c.BundleDirectory, bundle.AnalystTokenFile))
+	if err == nil {
+		c.OperatorToken, err = bundle.ReadToken(filepath.Join(c.BundleDirectory, bundle.OperatorTokenFile))
+	}
 	if err != nil || c.options.OmitGateways {
 		return err
 	}

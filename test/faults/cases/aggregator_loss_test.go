@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/aggregator"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -38,6 +39,25 @@ func (f *fixture) requireUnavailable(aggregator *localcluster.Aggregator, unavai
 	}
 	_, err := f.runQuery(aggregator, buildQuery())
 	f.requireRefusal(err, http.StatusServiceUnavailable, client.CodeUnavailable)
+}
+
+// requireNoQuorum requires the aggregator to refuse both kinds of query. An unconfirmed catalog alone would cause that,
+// so its shards must lack a quorum too.
+func (f *fixture) requireNoQuorum(node *localcluster.Aggregator) {
+	f.t.Helper()
+	var status aggregator.Status
+	fetchStatus := func() error {
+		return f.callEndpoint(node.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status)
+	}
+	f.waitUntil(fetchStatus)
+	for _, query := range []client.Query{buildPartialQuery(), buildQuery()} {
+		_, err := f.runQuery(node, query)
+		f.requireRefusal(err, http.StatusServiceUnavailable, client.CodeUnavailable)
+	}
+	f.requireNoError(fetchStatus())
+	if slices.ContainsFunc(status.Shards, func(shard aggregator.ShardStatus) bool { return shard.HasQuorum }) {
+		f.t.Fatalf("%s has the shards %+v, expected none with a quorum", node.ID, status.Shards)
+	}
 }
 
 func TestEachReplicaRecoversLostDataFromPeers(t *testing.T) {
@@ -78,8 +98,8 @@ func TestReplicaLosesDataWhilePeerIsDown(t *testing.T) {
 		f.proxy.SetFilter(nil)
 
 		connected.recordHours(1)
-		f.requireUnavailable(restored, connected, stopped)
-		f.requireUnavailable(stale, connected, stopped)
+		f.requireNoQuorum(restored)
+		f.requireNoQuorum(stale)
 		f.requireUnready(restored.Node)
 
 		f.requireNoError(dead.Start())
@@ -101,7 +121,7 @@ func TestEmptyReplacementOfDeadPeerEndsTheWait(t *testing.T) {
 	f.requireNoError(dead.Wipe())
 	f.requireNoError(restarted.Start())
 	f.requireNoError(f.stores[1].Restart(f.ctx))
-	f.requireUnavailable(restarted, f.stores...)
+	f.requireNoQuorum(restarted)
 
 	f.requireNoError(dead.Start())
 	f.sellAndSync(1)

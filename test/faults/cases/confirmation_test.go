@@ -6,7 +6,6 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // The spare and one replica are no half of the members, although they answer each other.
@@ -29,9 +28,6 @@ func TestNodeWithoutAMajorityRejectsNoUnknownToken(t *testing.T) {
 }
 
 func TestNodeThatMissedTheSharedTokensRevocationShowsItNoStatus(t *testing.T) {
-	if knownbug.ExpectFailure(t, "got error <nil>, expected status 503") {
-		return
-	}
 	f := startFixture(t, fixtureOptions{})
 	stale := f.restartWithoutRevocation(chain.SharedTokenName)
 	f.requireRefusal(f.callEndpoint(stale.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, nil),

@@ -19,7 +19,7 @@ func (f *fixture) waitForExclusion(survivors []*localcluster.Aggregator, exclude
 	for _, survivor := range survivors {
 		f.waitUntil(func() error {
 			var status aggregator.Status
-			err := f.callEndpoint(survivor.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status)
+			err := f.callEndpoint(survivor.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status)
 			for _, shard := range status.Shards {
 				if !slices.Equal(shard.Excluded, excludedIDs) {
 					return fmt.Errorf("%s excludes %v, expected %v", survivor.ID, shard.Excluded, excludedIDs)
@@ -103,8 +103,8 @@ func TestOutdatedExclusionOnOldDiskIsNotTrusted(t *testing.T) {
 	f.requireNoError(restored.Start())
 	f.requireNoError(stale.Start())
 	time.Sleep(4 * time.Second) // Past the exclusion timeout.
-	f.requireUnavailable(restored, f.stores...)
-	f.requireUnavailable(stale, f.stores...)
+	f.requireNoQuorum(restored)
+	f.requireNoQuorum(stale)
 
 	f.requireNoError(newest.Start())
 	f.requireAckedState()

@@ -31,7 +31,7 @@ func TestChainGrowsFromThreeAggregators(t *testing.T) {
 	f.requireOracleTotals()
 	for _, node := range f.Aggregators {
 		var status aggregator.Status
-		f.requireNoError(f.callEndpoint(node.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status))
+		f.requireNoError(f.callEndpoint(node.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status))
 		if len(status.Shards) != 1 {
 			t.Errorf("%s holds %d shards, expected 1", node.ID, len(status.Shards))
 		}

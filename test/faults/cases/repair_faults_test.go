@@ -28,7 +28,7 @@ func (f *fixture) waitForMove(observer *localcluster.Aggregator, isMoving bool) 
 	f.t.Helper()
 	f.waitUntil(func() error {
 		var status aggregator.Status
-		err := f.callEndpoint(observer.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status)
+		err := f.callEndpoint(observer.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status)
 		if slices.ContainsFunc(status.Shards, func(s aggregator.ShardStatus) bool { return s.Next != nil }) != isMoving {
 			return errors.Join(err, fmt.Errorf("%s has shards %+v, expected moving=%v", observer.ID, status.Shards, isMoving))
 		}

@@ -21,7 +21,7 @@ func (f *fixture) waitForReplicas(observer *localcluster.Aggregator, indexes ...
 	}
 	f.waitUntil(func() error {
 		var status aggregator.Status
-		err := f.callEndpoint(observer.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status)
+		err := f.callEndpoint(observer.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status)
 		if err == nil && (len(status.Shards) == 0 || slices.ContainsFunc(status.Shards, func(s aggregator.ShardStatus) bool {
 			return !slices.Equal(s.Replicas, expected) || s.Next != nil
 		})) {
@@ -71,7 +71,7 @@ func TestAggregatorThatReturnsDuringItsReplacementLosesNothing(t *testing.T) {
 	paused.Pause()
 	f.sellAndSync(2)
 	for status := (aggregator.Status{}); len(status.ReplacedIDs) == 0; time.Sleep(5 * time.Millisecond) {
-		f.requireNoError(f.callEndpoint(spare.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status))
+		f.requireNoError(f.callEndpoint(spare.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status))
 	}
 	spare.Pause()
 	paused.Resume()

@@ -228,7 +228,7 @@ func (f *fixture) checkNoLossUntilReady(nodes ...*localcluster.Aggregator) error
 		group.Go(func() error {
 			for {
 				var status aggregator.Status
-				err := f.callEndpoint(node.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status)
+				err := f.callEndpoint(node.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status)
 				switch {
 				case f.ctx.Err() != nil:
 					return errors.Join(f.ctx.Err(), err)

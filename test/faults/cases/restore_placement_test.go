@@ -52,7 +52,7 @@ func TestLateBundleKeepsTheReplicasOfARestoredCluster(t *testing.T) {
 	}
 	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		var status aggregator.Status
-		f.requireNoError(f.callEndpoint(observer.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status))
+		f.requireNoError(f.callEndpoint(observer.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status))
 		for _, shard := range status.Shards {
 			if !slices.Contains(shard.Replicas, down.ID) && !slices.Contains(shard.Next, down.ID) {
 				t.Fatalf("%s has dropped the replica %s: %+v", observer.ID, down.ID, shard)

@@ -17,7 +17,7 @@ func (s *store) requireUnavailable() {
 	for _, aggregator := range f.Aggregators {
 		f.waitUntil(func() error { // Until then a missing quorum may be the reason.
 			var status struct{ Shards []struct{ Quorum bool } }
-			err := f.callEndpoint(aggregator.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status)
+			err := f.callEndpoint(aggregator.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status)
 			if slices.ContainsFunc(status.Shards, func(shard struct{ Quorum bool }) bool { return !shard.Quorum }) {
 				return fmt.Errorf("%s lacks a quorum", aggregator.ID)
 			}

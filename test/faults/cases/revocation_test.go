@@ -60,7 +60,7 @@ func TestNodeThatMissedARevocationRefusesTheToken(t *testing.T) {
 			http.StatusServiceUnavailable, client.CodeUnavailable)
 	}
 	// The operator needs the status of exactly such a node.
-	f.requireNoError(f.callEndpoint(stale.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, nil))
+	f.requireNoError(f.callEndpoint(stale.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, nil))
 }
 
 func TestNodeThatMissedTheSharedTokensRevocationListsNoStores(t *testing.T) {
@@ -188,7 +188,7 @@ func TestRevokedAggregatorRejoinsAfterRenewalWithoutRestart(t *testing.T) {
 	defer cancel()
 	f.requireNoError(localcluster.WaitUntil(ctx, func() error {
 		var status aggregator.Status
-		err := f.callEndpoint(peer.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status)
+		err := f.callEndpoint(peer.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status)
 		if err == nil && !status.Peers[0].IsResponsive {
 			err = fmt.Errorf("%s has no answer from %s", peer.ID, status.Peers[0].ID)
 		}

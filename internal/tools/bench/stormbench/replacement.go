@@ -19,7 +19,7 @@ const replaceAfter = 5 * time.Second
 func (l *Local) measureReplacement(ctx context.Context, faultTime time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
-	spare := client.NewEndpoint(l.cluster.Aggregators[l.report.Aggregators].HTTPAddress, l.cluster.AnalystToken)
+	spare := client.NewEndpoint(l.cluster.Aggregators[l.report.Aggregators].HTTPAddress, l.cluster.OperatorToken)
 	defer spare.Close()
 	for isReplica := false; !isReplica; {
 		var status aggregator.Status
