@@ -169,7 +169,8 @@ func (c *connection) exchangeMessages(clientContext context.Context) error {
 		if c.request != nil || c.isAwaitingHelloResponse {
 			heartbeats = nil
 		}
-		if c.request != nil {
+		// Each iteration restarts the timeout, so a version that cannot be sent yet must not cause one.
+		if c.request != nil || c.handBack != nil || c.mustAwaitCatalog() {
 			changed = nil
 		}
 		select {
