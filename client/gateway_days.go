@@ -45,6 +45,8 @@ type RejectedReceipt struct {
 	OriginalID string `json:"original_id,omitempty"`
 	// IsVoid keeps control totals from ending the gaps, since they need not count the void of another day's sale.
 	IsVoid bool `json:"is_void,omitempty"`
+	// HasDerivedID is set if an import has derived OriginalID, so that the original can be recorded under another.
+	HasDerivedID bool `json:"derived_id,omitempty"`
 }
 
 // ReportRejections lists the receipts' days as gaps, until a transaction with each ID is sent or ResolveRejections

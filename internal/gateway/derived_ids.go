@@ -7,7 +7,6 @@ package gateway
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
@@ -247,10 +246,12 @@ func (e *engine) isImportedVoid(entry *RejectedEntry) (bool, error) {
 func (e *engine) addPossibleOriginalDays(entry *RejectedEntry, originalID string) {
 	origin := originTill
 	switch {
-	case entry.HasDerivedID || entry.Code == CodeReported:
+	case entry.HasDerivedID:
 		origin = originImport
-	case entry.IsWatched || strings.HasPrefix(entry.ID, receipt.ReportIDPrefix): // See importer.EncodeGapLine.
+	case entry.IsWatched:
 		origin = originWatcher
+	case entry.Sequence <= e.state.Unmarked.LastRejection && hasDerivedForm(originalID):
+		origin = originUnmarked
 	case entry.isAnyVoid(): // The date in a till's id is too weak a reason to let a void be lost.
 		originalID = ""
 	}

@@ -55,6 +55,8 @@ type dayOrigins struct {
 // unmarkedRecords describes the log of state version 8.
 type unmarkedRecords struct {
 	LogEnd txlog.Position `json:"log_end"`
+	// LastRejection is the last sequence of its rejected list.
+	LastRejection int64 `json:"last_rejection,omitempty"`
 	// ImportableDays were unverified or had control totals, as each imported day does.
 	ImportableDays daySet `json:"importable_days,omitempty"`
 }
@@ -105,7 +107,7 @@ func (e *engine) noteOrigin(r *link.Record) {
 
 // upgradeOrigins notes the records of a log without marks.
 func (e *engine) upgradeOrigins() error {
-	e.state.Unmarked = unmarkedRecords{LogEnd: e.log.GetEnd()}
+	e.state.Unmarked = unmarkedRecords{LogEnd: e.log.GetEnd(), LastRejection: e.rejected.LastSequence}
 	days := &e.state.Unmarked.ImportableDays
 	days.addAll(e.state.UnverifiedDays)
 	for day := range e.state.ControlTotals {

@@ -41,7 +41,9 @@ func (s *testStore) sendFrom(origin originSet, transactions ...simulate.Transact
 }
 
 // newUpgradedStore has sales, which arrived at arrival and have control totals, in a directory of state version 8.
-func newUpgradedStore(t *testing.T, arrival time.Duration, sales []simulate.Transaction) *testStore {
+func newUpgradedStore(
+	t *testing.T, arrival time.Duration, sales []simulate.Transaction, rejected ...simulate.Transaction,
+) *testStore {
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	for _, sale := range sales {
@@ -49,6 +51,7 @@ func newUpgradedStore(t *testing.T, arrival time.Duration, sales []simulate.Tran
 		s.send(sale)
 	}
 	s.advanceTo(2*oneDay + 8*time.Hour)
+	s.sendForCodes(false, rejected...)
 	s.closeWithCount(1, int64(len(sales)))
 	e := s.engine
 	e.state.Version, e.state.Origins, e.ingestMutex = 8, nil, nil
@@ -84,6 +87,11 @@ func TestTillsVoidOfAnUnmarkedImportFlagsItsDay(t *testing.T) {
 			t.Errorf("isFlagged(1) is %t, expected that of %+v", !c.isFlagged, c)
 		}
 	}
+}
+
+func TestUnmarkedImportsOwnVoidFlagsNoDayAtTheUpgrade(t *testing.T) {
+	void := newVoid(formatReceiptID(derivedIDFormat, 2, 1), formatReceiptID(derivedIDFormat, 1, 99), 2*oneDay)
+	newUpgradedStore(t, 2*oneDay, newReceipts(derivedIDFormat), void)
 }
 
 func (s *testStore) requireFlaggedDays(lastOffset int, expected ...int) {

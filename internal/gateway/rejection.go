@@ -194,6 +194,8 @@ type RejectedReceipt struct {
 	OriginalID string `json:"original_id,omitempty"`
 	// IsVoid keeps control totals from ending the gaps, since they need not count the void of another day's sale.
 	IsVoid bool `json:"is_void,omitempty"`
+	// HasDerivedID is set if an import has derived OriginalID.
+	HasDerivedID bool `json:"derived_id,omitempty"`
 }
 
 // ReportRejections lists the days of receipts as gaps, until a transaction with each id arrives or ResolveRejections
@@ -211,6 +213,7 @@ func (g *Gateway) ReportRejections(receipts []RejectedReceipt) (uint64, error) {
 			e.rejected.addEntry(RejectedEntry{
 				ID: receipt.ID, Code: CodeReported, Message: fmt.Sprintf("%.300s", receipt.Message),
 				Day: receipt.Day, OriginalID: receipt.OriginalID, IsMalformedVoid: receipt.IsVoid, RejectedAt: now,
+				HasDerivedID: receipt.HasDerivedID,
 			}, e.catalog.CorrectionWindowDays)
 		}
 		err := e.findRejectedOriginals() // No release may follow.

@@ -45,17 +45,19 @@ func (e *engine) markSplitReceipt(line *pos.Line) (err error) {
 }
 
 // checkVoidOfSplitReceipt rejects a watcher's void if it would also cancel a receipt that has no mark, because it
-// arrived before the one that the void names. A later part of a watched receipt is never a sale.
+// arrived before the one that the void names. A later part of a watched receipt is never a sale, and follows
+// the first.
 func (e *engine) checkVoidOfSplitReceipt(void *link.Record) error {
 	if !void.IsWatched || void.SuffixBytes > 0 || void.Kind != link.KindVoid {
 		return nil
 	}
 	split, err := e.links.FindOriginal(receipt.FormatPartID(void.OriginalID, 1))
-	if split == nil || split.Kind != link.KindSale {
+	if split == nil {
 		return err
 	}
 	original, err := e.links.FindOriginal(void.OriginalID)
-	if original == nil || original.Time != split.Time {
+	if original == nil || original.Time != split.Time ||
+		split.Kind != link.KindSale && split.Sequence > original.Sequence {
 		return err
 	}
 	rejected := newRejection(CodeConflict, "the void would also cancel receipt %q; send it as a return instead", split.ID)

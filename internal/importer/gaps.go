@@ -51,7 +51,7 @@ func (s reportSet) add(r *receipt.RejectedRecord, day cell.Day, originalIDs []st
 	for _, id := range originalIDs {
 		report := client.RejectedReceipt{ID: r.ReportID, Date: day.String()}
 		if id != "" && len(id) <= pos.MaxIDBytes {
-			report.OriginalID, report.IsVoid = id, r.IsOutsideTotals
+			report.OriginalID, report.IsVoid, report.HasDerivedID = id, r.IsOutsideTotals, !r.Source.HasSentIDs
 		}
 		s[report] = cmp.Or(s[report], message)
 	}

@@ -109,3 +109,26 @@ func TestUnverifiedRefundOfAFastClockMakesItsSalesDayUnverified(t *testing.T) {
 	s.closeDay("2027-01-05", map[string]int{})
 	s.checkExactness("2027-01-04", false)
 }
+
+// JSON Lines have the tills' own ids, so their unknown original is on no day of the tills.
+func TestRejectedVoidFlagsOnlyTheDaysOfOtherOrigins(t *testing.T) {
+	const brokenRow = "3,90,2027-01-05T16:00:07Z,,milk,x,10.00,return,77\n"
+	unknownVoid := strings.Replace(liveVoid, "T0010", "T0077", 1) + "\n"
+	for content, isExact := range map[string]bool{
+		unknownVoid: true, strings.Replace(unknownVoid, `"id":"T0090",`, "", 1): true, journalHeader + brokenRow: false,
+	} {
+		for _, isWatched := range []bool{false, true} {
+			s := newTestStore(t, testCatalog)
+			s.withTrust().checkImport("14500", "", journalMapping, repeatRow(liveSale, 10, 10))
+			if isWatched {
+				s.postWatched(journalMapping, content)
+			} else {
+				must(s.importFiles(journalMapping, content))
+			}
+			s.closeDay("2027-01-05", map[string]int{})
+			if s.isExact("2027-01-04") != isExact {
+				t.Errorf("isExact is %t after %q with isWatched=%t, expected %t", !isExact, content, isWatched, isExact)
+			}
+		}
+	}
+}

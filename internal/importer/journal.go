@@ -32,6 +32,8 @@ type JournalReceipt struct {
 	HalvableIDs []string
 	// IsPredecessor is receipt.Entry.IsPredecessor.
 	IsPredecessor func(time.Time) bool
+	// IsLinked is set if a transaction of this read voids or returns it in a POSLog file.
+	IsLinked bool
 	// MayBeRounded is set if a spreadsheet can have replaced the last digits of Number.
 	MayBeRounded bool
 	// RejectionCode is empty unless it is rejected. The rejection's message can quote a shopper id, and is left out.
@@ -236,7 +238,11 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 			added.Lines = append(added.Lines, EncodeGapLine(cause, "", getDayStart(i.Settings, day)))
 		}
 		for _, originalID := range r.OriginalIDs {
-			added.Lines = append(added.Lines, EncodeGapLine(cause, originalID, added.Time))
+			line := EncodeGapLine(cause, originalID, added.Time)
+			if !p.source.HasSentIDs {
+				line = MarkDerivedID(line)
+			}
+			added.Lines = append(added.Lines, line)
 		}
 		addReceipt(added, r.Lines)
 	}
@@ -303,6 +309,7 @@ func (j *Journal) advancePosition(p *parsedWindow, stepBytes int64) error {
 	findLine := p.newLineFinder()
 	for _, r := range sortByPosition(j.Receipts) {
 		first := r.records[0]
+		r.IsLinked = isLinked[r.ID]
 		r.Offset, r.FileLine, r.LacksSeconds = p.getRange(first.start, first.end)[0], findLine(first.start), !next.HasSeconds
 		// Later rows can prove what a rejected receipt has left ambiguous, such as the decimal separator.
 		mayBecomeValid := r.RejectionCode != "" && r.ID != "" && r.Offset >= contextStart

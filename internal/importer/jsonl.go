@@ -13,6 +13,7 @@ import (
 )
 
 func readJSONLines(s *receipt.Source) error {
+	s.HasSentIDs = true
 	scanner := bufio.NewScanner(s.OpenBytes())
 	scanner.Buffer(nil, receipt.MaxRecordBytes)
 	var texts [][]byte

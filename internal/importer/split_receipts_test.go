@@ -51,6 +51,7 @@ func TestWatchedVoidSparesASplitCheck(t *testing.T) {
 		{[]string{firstCheck, secondRefund, firstVoid}, "-500"},
 		{[]string{secondCheck, firstCheck, secondCheck}, "6500"},
 		{[]string{secondCheck, firstCheck, firstVoid}, "6500 2027-01-04"},
+		{[]string{secondRefund, firstCheck, firstVoid}, "3500 2027-01-04"},
 	} {
 		s := newTestStore(t, testCatalog)
 		for _, rows := range c.reads {

@@ -10,4 +10,6 @@
 
 **Failed attempt.** Marking only once the return's day is no longer withheld. A single return is withheld for days, and its sale's day stayed exact meanwhile.
 
-**Tests.** `importer.TestTillsReturnOfAnImportedSaleFlagsItsDay`, `importer.TestImportedReturnOfATillsSaleFlagsItsDay`, `gateway.TestReturnOfAnUnknownIDFlagsTheDaysOfOtherOrigins`, `importer.TestReceiptFromTwoSourcesCountsOnceOrIsFlagged`.
+**Found on rereading.** Every report of an import counted as derived, so a rejected JSON void flagged a window of the tills' own days. And a void that 0.5.0 had imported counted as a till's, which flagged the imported days at the upgrade. Reports and a watcher's gap lines now state their origin.
+
+**Tests.** `importer.TestRejectedVoidFlagsOnlyTheDaysOfOtherOrigins`, `gateway.TestUnmarkedImportsOwnVoidFlagsNoDayAtTheUpgrade`, `importer.TestTillsReturnOfAnImportedSaleFlagsItsDay`, `importer.TestImportedReturnOfATillsSaleFlagsItsDay`, `gateway.TestReturnOfAnUnknownIDFlagsTheDaysOfOtherOrigins`, `importer.TestReceiptFromTwoSourcesCountsOnceOrIsFlagged`.

@@ -399,6 +399,7 @@ paths:
                       message: {type: string, description: Its first 300 characters are kept.}
                       original_id: {type: string, maxLength: 128, description: "The transaction that it voids or returns. Once that is recorded, its day is a gap while `date` is."}
                       is_void: {type: boolean, description: "If true, control totals do not end the gaps."}
+                      derived_id: {type: boolean, description: An import has derived original_id.}
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}

@@ -99,7 +99,7 @@ func Parse(line []byte) (Transaction, error) {
 		return Transaction{}, fmt.Errorf("line has %d bytes; the limit is %d", len(line), MaxLineBytes)
 	}
 	input, err := decodeLine(line)
-	var transaction Transaction
+	transaction := Transaction{HasDerivedID: input.hasDerivedID}
 	if len(input.id) <= MaxIDBytes {
 		transaction.ID = input.id
 	}
@@ -119,8 +119,7 @@ func Parse(line []byte) (Transaction, error) {
 	}
 	transaction.Type, transaction.OriginalID = Type(input.kind), input.originalID
 	transaction.ShopperID, transaction.Items, transaction.Currency = input.shopper, input.items, input.currency
-	transaction.itemsHash, transaction.HasDerivedID = hashItems(input.items), input.hasDerivedID
-	transaction.StartsReceipt = input.startsReceipt
+	transaction.itemsHash, transaction.StartsReceipt = hashItems(input.items), input.startsReceipt
 	return transaction, nil
 }
 

@@ -38,6 +38,8 @@ type Source struct {
 	Currencies map[string]bool
 	// HasExactNumber is set if no spreadsheet has rounded the file's receipt numbers.
 	HasExactNumber bool
+	// HasSentIDs is set if the file states its ids, so that no mapping derives them.
+	HasSentIDs bool
 	// HasCalendarDates is set if the date in an id is no business date.
 	HasCalendarDates bool
 	// IsJournal is set for a part of a watched file. No one will correct it, so a malformed record is rejected alone.

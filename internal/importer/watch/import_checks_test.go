@@ -87,6 +87,18 @@ func TestVoidedCopyInAnotherFileIsAGapUnlessItPrecedesTheSale(t *testing.T) {
 	}
 }
 
+func TestSaleThatIsReadAfterItsVoidedCopyIsAGap(t *testing.T) {
+	for minute, expected := range map[int]string{4: "1:100", 5: "gap", 6: "gap gap"} {
+		runFixture(t, func(f *fixture) {
+			f.appendText("copy", formatPOSLog(1, minute, "Voided", ""))
+			f.startWatcher()
+			f.requireSaved(0, "", true)
+			f.appendText("sale", formatPOSLog(1, 5, "Finished", ""))
+			f.requireSaved(0, expected, true)
+		})
+	}
+}
+
 // A Voided transaction to which a void links had finished, so an import records both.
 func TestVoidedTransactionIsSavedWithItsVoidFromALaterRead(t *testing.T) {
 	const link = `<TransactionLink ReasonCode="PostVoid"><WorkstationID>1</WorkstationID><SequenceNumber>1` +

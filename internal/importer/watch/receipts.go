@@ -76,6 +76,10 @@ func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint
 			return saved.IsSaved, nil
 		case saved.ID == current.ID && len(r.Lines) == 0 && r.Number != "" && !r.IsPredecessor(saved.getTime()):
 			similar = &saved // A till can write the voided copy of a receipt with a later time.
+		case saved.ID == current.ID && len(r.Lines) > 0 && saved.Content == w.hashSecret(nil):
+			if !r.IsLinked && saved.UnixTime >= current.UnixTime { // Otherwise the cancelled one has left its number to r.
+				similar = &saved
+			}
 		case !isSameLane || !mapping.CanBeSameTime(saved.getTime(), r.Time):
 		case saved.ID == current.ID && len(r.Lines) > 0:
 			isSaved = isSaved || saved.IsSaved && hasSameTotals && (saved.Reading != current.Reading || !isSameSecond)
@@ -195,6 +199,9 @@ func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, cur
 		return nil, current, ""
 	case similar != nil:
 		return r.Lines, current, "it may repeat a saved receipt under another id, or as a cancelled one"
+	case len(r.Lines) == 0 && r.Number != "" && r.IsPredecessor(r.Time.Add(time.Second)):
+		current.IsSaved = true // A cancelled receipt needs no line, and another file can have it as a finished one.
+		w.fingerprints.putEntry(current)
 	case r.RejectionCode != "":
 		return r.Lines, current, "it is rejected as " + r.RejectionCode + "; storesum import --dry-run gives the reason"
 	}
