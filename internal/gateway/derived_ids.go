@@ -7,6 +7,7 @@ package gateway
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
@@ -104,11 +105,14 @@ func (e *engine) loadDerivedIndex(day cell.Day, unixTime int64) (map[amountsKey]
 }
 
 // listDerivedCopies returns the transactions with derived ids that have the amounts and the time of key. An export can
-// have cut or rounded the seconds.
-func (e *engine) listDerivedCopies(key amountsKey) (copies []*link.Record, _ error) {
+// have cut or rounded the seconds, and so can the source of key if mayLackSeconds is set.
+func (e *engine) listDerivedCopies(key amountsKey, mayLackSeconds bool) (copies []*link.Record, _ error) {
 	times, minute := []int64{key.UnixTime}, key.UnixTime-key.UnixTime%secondsPerMinute
 	if minute != key.UnixTime {
 		times = append(times, minute, minute+secondsPerMinute)
+	}
+	for offset := int64(1); mayLackSeconds && minute == key.UnixTime && offset < secondsPerMinute; offset++ {
+		times = append(times, minute+offset, minute-offset)
 	}
 	for _, key.UnixTime = range times {
 		index, err := e.loadDerivedIndex(e.getDay(key.UnixTime), key.UnixTime)
@@ -136,9 +140,13 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 	if len(e.state.DerivedDays) == 0 || added.HasDerivedID || added.SuffixBytes > 0 || added.Kind == link.KindVoid {
 		return nil, nil
 	}
-	copies, err := e.listDerivedCopies(getAmountsKey(added))
+	copies, err := e.listDerivedCopies(getAmountsKey(added), added.IsWatched)
 	hasSameShopperAndLines := func(other *link.Record) bool {
-		return other.Shopper != basket.Anonymous && e.shoppers.hasSameContent(other, *transaction)
+		compared := *transaction
+		if added.IsWatched { // Its number tells it from the shopper's second purchase in that minute.
+			compared.Time = time.Unix(other.Time, 0)
+		}
+		return other.Shopper != basket.Anonymous && e.shoppers.hasSameContent(other, compared)
 	}
 	if transaction.HasDerivedID { // Two mappings can derive different ids, so only within a minute do those count.
 		copies = slices.DeleteFunc(copies, func(other *link.Record) bool {
@@ -185,7 +193,7 @@ func (e *engine) mayRepeatImportedVoid(void *link.Record) (bool, error) {
 	if void.HasDerivedID || void.SuffixBytes > 0 {
 		return false, nil
 	}
-	copies, err := e.listDerivedCopies(getAmountsKey(void))
+	copies, err := e.listDerivedCopies(getAmountsKey(void), false)
 	for _, other := range copies {
 		original, err := e.links.FindOriginal(other.OriginalID)
 		if err != nil || other.Time == void.Time || cmp.Or(original, other).SumLines().Cents == void.SumLines().Cents {
@@ -232,7 +240,7 @@ func (e *engine) isImportedVoid(entry *RejectedEntry) (bool, error) {
 		}
 	}
 	voidTime := entry.Transaction.Time
-	copies, err := e.listDerivedCopies(amountsKey{Type: pos.Void, UnixTime: voidTime.Unix()})
+	copies, err := e.listDerivedCopies(amountsKey{Type: pos.Void, UnixTime: voidTime.Unix()}, false)
 	if err != nil {
 		return false, err
 	}

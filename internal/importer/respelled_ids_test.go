@@ -46,3 +46,20 @@ func TestAnonymousWatchedCopyWithAnUnrelatedLaneNameCountsOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestWatchedCopyCountsOnceIfOneFileLacksSeconds(t *testing.T) {
+	header := strings.Replace(journalHeader, "\n", ",OriginalDate\n", 1)
+	const row = "3,10,2027-01-04T16:10:07Z,L7,milk,1,10.00,sale,,\n"
+	for _, isImportRounded := range []bool{true, false} {
+		for prefix, expected := range map[string]string{"Front,10,": "1000", "3,1010,": "1000 2027-01-04"} {
+			s := newTestStore(t, testCatalog)
+			imported, watched := row, strings.Replace(row, ":07Z", ":00Z", 1)
+			if isImportRounded {
+				imported, watched = watched, imported
+			}
+			s.checkImport("1000", "", datedMapping, header+imported)
+			s.postWatched(datedMapping, header+strings.Replace(watched, "3,10,", prefix, 1))
+			s.checkImport(expected, "", datedMapping)
+		}
+	}
+}
