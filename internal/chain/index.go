@@ -1,6 +1,12 @@
 package chain
 
-import "github.com/storesum/storesum/internal/cell"
+import (
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/storesum/storesum/internal/cell"
+)
 
 // Index maps the ids of one catalog to their codes. It is read-only after NewIndex.
 type Index struct {
@@ -48,4 +54,16 @@ func (i *Index) ResolveCategory(id string) cell.Product {
 		return product
 	}
 	return i.UnknownCategory
+}
+
+// HashCategories returns a hash, in hexadecimal, of all that determines which category a name or an id resolves to.
+// Outboxes store it, so it must not change between releases.
+func (c *Catalog) HashCategories() string {
+	hash := xxh3.New()
+	for _, product := range c.Products {
+		if product.IsCategory() {
+			fmt.Fprintf(hash, "%q%q%t", product.ID, product.Name, product.Retired)
+		}
+	}
+	return fmt.Sprintf("%016x", hash.Sum64())
 }

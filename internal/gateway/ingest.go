@@ -154,6 +154,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 				e.markFirstLiveDay(saved.Day)
 			}
 		}
+		e.markOutdatedRecord(saved, line.CategoryHash) // A crash can keep a record and lose its mark.
 		if err := e.resolveID(e.trimReuseSuffix(saved), &line.Transaction); err != nil {
 			return nil, err
 		}

@@ -50,11 +50,10 @@ func (e *engine) markOutdatedDays() error {
 	}
 	var days daySet
 	if len(added) > 0 {
-		isUnknown := func(line basket.Line) bool { return line.Category == e.index.UnknownCategory }
 		end := e.log.GetEnd()
 		positions := txlog.Range{Start: min(max(e.state.FirstUnconfirmed, e.state.Log.Start), end), End: end}
 		err := e.scanRecords(positions, func(r *link.Record) error {
-			if slices.ContainsFunc(r.Lines, isUnknown) {
+			if e.hasUnknownLine(r) {
 				days.add(r.Day, r.Day)
 			}
 			return nil
@@ -79,6 +78,25 @@ func (e *engine) markOutdatedDays() error {
 	e.needsCheckpoint = e.needsCheckpoint || e.state.ProductCount == 0
 	e.state.ProductCount, e.state.RetiredProducts = len(e.catalog.Products), e.listRetired()
 	return nil
+}
+
+func (e *engine) hasUnknownLine(r *link.Record) bool {
+	return slices.ContainsFunc(r.Lines, func(line basket.Line) bool { return line.Category == e.index.UnknownCategory })
+}
+
+// markOutdatedRecord gives every category a caveat on the day of r, if r has an "unknown" line whose name a relay has
+// looked up in other categories than the gateway's. categoryHash is that of pos.Transaction.
+func (e *engine) markOutdatedRecord(r *link.Record, categoryHash string) {
+	if categoryHash == "" || !e.hasUnknownLine(r) {
+		return
+	}
+	caveat := privacy.Caveat{Kind: wire.Caveat_OUTDATED_CATALOG, Product: cell.RestOfStore, IsUnconditional: true}
+	isMarked := slices.ContainsFunc(e.state.UnreportedCaveats,
+		func(entry caveatDays) bool { return entry.Caveat == caveat && entry.Days.contains(r.Day) })
+	if !isMarked && categoryHash != e.catalog.HashCategories() {
+		e.state.UnreportedCaveats = e.state.UnreportedCaveats.join(caveatDays{caveat, daySet{{First: r.Day, Last: r.Day}}})
+		e.needsCheckpoint = true
+	}
 }
 
 // reportOutdatedDays reports the unreported caveats of each day on which one of cells, which are released, has

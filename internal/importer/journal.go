@@ -49,6 +49,10 @@ type JournalReceipt struct {
 	FileLine, RowCount int
 
 	records []journalRecord
+	// categoryHash is that of a catalog that may be outdated, or empty.
+	categoryHash string
+	// isTentative is set if later rows can change its amounts. It waits while the file grows, and each read returns it.
+	isTentative bool
 }
 
 // Journal is the next part of a file to which a till may still append.
@@ -88,6 +92,8 @@ type JournalRequest struct {
 	StepBytes int64
 	// IsLegacy makes MayGrow what it was in release 0.5.0, which read a file whole, and knew only the lanes in ids.
 	IsLegacy bool
+	// IsCatalogUnconfirmed is set if a gateway may have a later catalog than Options.Catalog.
+	IsCatalogUnconfirmed bool
 }
 
 // ReadJournal reads the whole records that follow request.Position in input, which is at the start of the file.
@@ -133,10 +139,14 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 	}
 	i.rejectImplausibleDates(request.Now, true)
 	journal.Receipts, journal.HasPartialRecord = i.listJournalReceipts(p, request.Now), p.hasPartialRecord || w.isCut
+	if request.IsCatalogUnconfirmed {
+		journal.setCategoryHash(request.Catalog.HashCategories())
+	}
 	if p.mayGrow || p.source.Rows != nil && request.State == JournalIdle && !request.OpenSince.IsZero() {
 		markGrowingReceipts(journal.Receipts, request.IsLegacy)
 		for index, r := range journal.Receipts {
-			journal.Receipts[index].MayGrow = r.MayGrow && (p.mayGrow || !r.Time.Before(request.OpenSince))
+			journal.Receipts[index].MayGrow = (r.MayGrow || r.isTentative && !request.IsLegacy) &&
+				(p.mayGrow || !r.Time.Before(request.OpenSince))
 		}
 	}
 	return journal, journal.advancePosition(p, request.StepBytes)
@@ -198,9 +208,14 @@ func parseWindow(
 
 // listJournalReceipts returns the receipts of the whole window.
 func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts []JournalReceipt) {
+	isTentative := map[int]bool{}
+	for _, line := range p.source.TentativeLines {
+		isTentative[line] = true
+	}
 	addReceipt := func(added JournalReceipt, lines []int) {
 		for _, line := range lines {
 			added.records = append(added.records, p.findRecord(line))
+			added.isTentative = added.isTentative || isTentative[line]
 		}
 		slices.SortFunc(added.records, func(a, b journalRecord) int { return a.start - b.start })
 		added.Lane, added.RowCount = cmp.Or(added.records[0].Lane, receipt.ParseID(added.ID).Lane), len(lines)
@@ -313,7 +328,7 @@ func (j *Journal) advancePosition(p *parsedWindow, stepBytes int64) error {
 		r.Offset, r.FileLine, r.LacksSeconds = p.getRange(first.start, first.end)[0], findLine(first.start), !next.HasSeconds
 		// Later rows can prove what a rejected receipt has left ambiguous, such as the decimal separator.
 		mayBecomeValid := r.RejectionCode != "" && r.ID != "" && r.Offset >= contextStart
-		for index := 0; index < len(r.records) && (r.MayGrow || mayBecomeValid); index++ {
+		for index := 0; index < len(r.records) && (r.MayGrow || r.isTentative || mayBecomeValid); index++ {
 			unsaved = append(unsaved, p.getRange(r.records[index].start, r.records[index].end))
 		}
 	}

@@ -36,7 +36,7 @@ The downtime is a gap if the directory has changed and has the same names, or if
 A known file that is gone after a downtime may have grown first. Flagging each would flag every day of a store whose retention job runs at boot.
 So the removal of a file is no loss if it had been idle for two days, while another was written.
 
-Content that is written to an empty journal and removed again between two listings leaves no trace.
+Content that is written to an empty journal and removed again between two listings leaves only [its modification time](../bugs/truncation-between-two-listings.md).
 
 ## Costs
 

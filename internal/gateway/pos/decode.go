@@ -14,6 +14,7 @@ import (
 // decodedLine is one line as a till sends it, before validation.
 type decodedLine struct {
 	id, kind, originalID, time, shopper, currency string
+	categoryHash                                  string
 	items                                         []Item
 	hasDerivedID, startsReceipt                   bool
 }
@@ -33,6 +34,7 @@ type lineDecoder struct {
 var (
 	lineFields = []string{
 		"id", "type", "original_id", "time", "shopper", "lines", "currency", "derived_id", "starts_receipt",
+		"category_hash",
 	}
 	itemFields = []string{"category", "units", "amount_cents"}
 	decoders   = sync.Pool{New: func() any { return &lineDecoder{} }}
@@ -54,6 +56,8 @@ func decodeLine(text []byte) (line decodedLine, err error) {
 			line.hasDerivedID = string(d.readValue()) == "true"
 		case lineFields[index] == "starts_receipt":
 			line.startsReceipt = string(d.readValue()) == "true"
+		case lineFields[index] == "category_hash":
+			line.categoryHash = strings.Trim(string(d.readValue()), `"`)
 		default:
 			line.currency = d.readCurrency()
 		}

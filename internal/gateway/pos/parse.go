@@ -62,6 +62,9 @@ type Transaction struct {
 	HasDerivedID bool `json:"-"`
 	// StartsReceipt is set if such an ID is a receipt's own, although it has the form of a later part's.
 	StartsReceipt bool `json:"-"`
+	// CategoryHash, unless it is empty, is chain.Catalog.HashCategories of a catalog that may have been outdated, with
+	// which a relay has resolved the names of the categories.
+	CategoryHash string `json:"-"`
 	// itemsHash is hashItems(Items), or 0 if not computed. Parse sets it, since it runs outside the gateway's lock.
 	itemsHash uint64
 }
@@ -120,6 +123,7 @@ func Parse(line []byte) (Transaction, error) {
 	transaction.Type, transaction.OriginalID = Type(input.kind), input.originalID
 	transaction.ShopperID, transaction.Items, transaction.Currency = input.shopper, input.items, input.currency
 	transaction.itemsHash, transaction.StartsReceipt = hashItems(input.items), input.startsReceipt
+	transaction.CategoryHash = input.categoryHash
 	return transaction, nil
 }
 

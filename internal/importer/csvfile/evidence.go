@@ -43,3 +43,17 @@ func (r *csvReader) listEvidenceLines() (fileLines []int) {
 	}
 	return fileLines
 }
+
+// listTentativeLines returns a line of each exchange with a discount, unless the mapping or a plain sale has its sign.
+func (r *csvReader) listTentativeLines() (fileLines []int) {
+	isProof := func(c *csvReceipt) bool { return c.Err == nil && c.getPlainSign(mapping.KindDiscount) != 0 }
+	if r.Mapping.DiscountSign != "" || slices.ContainsFunc(r.export.receipts, isProof) {
+		return nil
+	}
+	for _, c := range r.export.receipts {
+		if c.Err == nil && c.IsExchange() && c.HasKind(mapping.KindDiscount) {
+			fileLines = append(fileLines, c.FileLines[0])
+		}
+	}
+	return fileLines
+}

@@ -181,7 +181,7 @@ func (r *csvReader) finishExport() {
 		}
 	}
 	if r.IsJournal {
-		r.EvidenceLines = r.listEvidenceLines()
+		r.EvidenceLines, r.TentativeLines = r.listEvidenceLines(), r.listTentativeLines()
 	}
 	discountSign := cmp.Or(r.Mapping.DiscountSign, inferDiscountSign(receipts))
 	signCoupons(receipts, r.Mapping.DiscountSign)

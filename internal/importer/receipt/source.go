@@ -47,6 +47,8 @@ type Source struct {
 	// Rows is set only for a CSV journal, as is EvidenceLines, whose receipts prove the till's conventions.
 	Rows          []Row
 	EvidenceLines []int
+	// TentativeLines has the first line of each receipt of a CSV journal whose amounts later rows can change.
+	TentativeLines []int
 
 	Entries    []*Entry
 	Rejections []RejectedRecord

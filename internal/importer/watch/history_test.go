@@ -198,7 +198,11 @@ func (h *history) runStep() {
 		{"idle", 4, func() { h.sleep(time.Duration(7+h.random.IntN(8)) * time.Second) }},
 		{"night", 1, func() { h.endReceipts(); h.clockLead.Add(int64(24 * time.Hour)) }},
 		{"rotate", 3, h.rotateJournal},
-		{"rewrite", 1, func() { h.writeText("journal", h.readText("journal")) }},
+		{"rewrite", 1, func() {
+			if h.hasReceipt || h.hasFaults { // Without a receipt, it equals a write and a truncation.
+				h.writeText("journal", h.readText("journal"))
+			}
+		}},
 		{"replace", 1, func() {
 			if h.isObserved {
 				h.writeText(".temporary", h.readText("journal"))

@@ -30,7 +30,7 @@ type marker struct {
 	// copiedAt is when a later read last had it with at least RowCount rows, in a file of copySize bytes.
 	copiedAt time.Time
 	copySize int64
-	// owner is nil once the content is lost.
+	// owner is that of the loss once the content is lost.
 	owner *watchedFile
 }
 
@@ -59,6 +59,8 @@ type loss struct {
 	markers []*marker
 	// minSize is that of a copy that has the bytes that were listed but not read.
 	minSize int64
+	// owner, unless it is nil, is a file that does not count as a copy.
+	owner *watchedFile
 }
 
 // markerIndex has the markers of the files and losses by key.
@@ -84,10 +86,10 @@ func (index markerIndex) replaceMarkers(file *watchedFile, markers []*marker) {
 	file.Markers = markers
 }
 
-// noteCopies records that file has the receipts of journal.
-func (index markerIndex) noteCopies(file *watchedFile, journal importer.Journal) {
+// noteCopies records that file has receipts.
+func (index markerIndex) noteCopies(file *watchedFile, receipts []importer.JournalReceipt, isArchive bool) {
 	size := file.Status.Size
-	if journal.IsArchive {
+	if isArchive {
 		size = math.MaxInt64
 	}
 	noteCopy := func(found *marker) {
@@ -98,8 +100,8 @@ func (index markerIndex) noteCopies(file *watchedFile, journal importer.Journal)
 		}
 	}
 	noteCopy(newStatusMarker(file.Status))
-	for position := range journal.Receipts {
-		noteCopy(newReceiptMarker(&journal.Receipts[position]))
+	for position := range receipts {
+		noteCopy(newReceiptMarker(&receipts[position]))
 	}
 }
 
@@ -135,6 +137,28 @@ func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool
 		file.Position, file.IsAppended, file.IsRotated = importer.JournalPosition{}, false, false
 	}
 	file.problem, file.isChanged, file.isNew, file.nextReadAt = nil, true, true, time.Time{}
+}
+
+// mayHaveLostUnlistedContent reports whether the file was modified, and is again as it was with previous: empty, or a
+// journal with only its header. A write and a truncation can lie between the two listings. A listing can also see
+// the size of one change before its time, so a time within timestampResolution is no other change.
+func (f *watchedFile) mayHaveLostUnlistedContent(previous fileStatus, wasRead bool) bool {
+	hasOnlyHeader := f.IsAppended && wasRead && len(f.Markers) == 0 && f.Unreadable.isEmpty()
+	return previous.Name != "" && previous.Size == f.Status.Size && (previous.Size == 0 || hasOnlyHeader) &&
+		time.Duration(f.Status.ModifiedAt-previous.ModifiedAt).Abs() > timestampResolution
+}
+
+// loseUnlistedContent adds a loss, unless a copy shows that file had no more than it has now.
+func (w *Watcher) loseUnlistedContent(file *watchedFile) {
+	lost := loss{
+		period: file.Unread, foundAt: time.Now(), markers: []*marker{newStatusMarker(file.Status)}, owner: file,
+		reason: file.Status.Name + " was modified, and has no receipt, so it may have been written and truncated",
+	}
+	if !file.IsAppended && file.isInterrupted {
+		lost.period = lost.include(file.Unread.First.Add(-exportLag))
+	}
+	w.markers.addMarkers(lost.markers, lost.owner)
+	w.losses = append(w.losses, lost)
 }
 
 // isSuperseded reports whether the tills had left file for another long before the listing at lastSeenAt. Its removal

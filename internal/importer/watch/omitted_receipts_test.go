@@ -4,14 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRotationOfAJournalWithOnlyOmittedReceiptsMakesNoGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the rotation makes a gap`) {
-		return
-	}
 	runFixture(t, func(f *fixture) {
 		f.clockLead.Store(int64(100 * oneDay))
 		f.appendText("journal", header+formatRows(1, 2))

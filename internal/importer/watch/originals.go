@@ -4,6 +4,7 @@ package watch
 // the outbox. A file that starts with the same text takes that knowledge over.
 
 import (
+	"bytes"
 	"io"
 	"os"
 	"slices"
@@ -58,10 +59,30 @@ func (w *Watcher) inheritHeader(file *watchedFile) bool {
 		}
 		return candidate.Position.End, candidate.Position.Hash
 	})
+	if original == nil {
+		original = w.findUnreadOriginal(file)
+	}
 	if original != nil {
 		file.Position, file.isChanged = original.Position.Rewind(), true
 	}
 	return original != nil
+}
+
+// findUnreadOriginal returns a truncated file that changed, with no record read, within copyDelay of the first listing
+// of file. No prefix can show that file is its copy, so the result is nil if any file has another header.
+func (w *Watcher) findUnreadOriginal(file *watchedFile) *fileRecord {
+	files := w.listInOrder()
+	index := slices.IndexFunc(files, func(other *watchedFile) bool {
+		return other.Position.InheritedHeader != nil && !other.headerlessWriteAt.IsZero() &&
+			other.headerlessWriteAt.Sub(file.ListedAt).Abs() <= copyDelay
+	})
+	if index < 0 || slices.ContainsFunc(files, func(other *watchedFile) bool {
+		header := other.Position.Truncate().InheritedHeader
+		return header != nil && !bytes.Equal(header, files[index].Position.InheritedHeader)
+	}) {
+		return nil
+	}
+	return &files[index].fileRecord
 }
 
 // inheritInitialEnd gives file the InitialEnd of its original, if it has one.

@@ -110,35 +110,36 @@ type readState struct {
 	openSince time.Time
 }
 
-// getReadState lets a close end the receipts of its day, and no later ones.
+// getReadState ends the receipts of an idle file once no till can still be writing them.
 func (w *Watcher) getReadState(file *watchedFile) readState {
-	state, dayEnd := w.getJournalState(file), w.getClosingEnd(file.Pending)
-	switch {
-	case state != importer.JournalGrowing, dayEnd.IsZero(), w.getIdleTime(file) < rotationDelay, !file.Unread.isEmpty():
-		return readState{JournalState: state}
-	case file.Pending.Last.Before(dayEnd):
-		return readState{JournalState: importer.JournalIdle}
-	}
-	return readState{importer.JournalIdle, dayEnd}
-}
-
-// getJournalState takes a file for idle once no till can still be writing a receipt: the close of its day is near.
-func (w *Watcher) getJournalState(file *watchedFile) importer.JournalState {
 	idleTime := w.getIdleTime(file)
 	switch {
 	case file.IsFinished, idleTime >= max(gapDelay, w.IdleTimeout), file.IsRotated && idleTime >= rotationDelay:
-		return importer.JournalClosed
-	case idleTime < cmp.Or(w.IdleTimeout, dayEndMargin), w.IdleTimeout == 0 && !file.Unread.isEmpty():
-		return importer.JournalGrowing
-	case w.IdleTimeout != 0, file.Pending.isEmpty():
-		return importer.JournalIdle
+		return readState{JournalState: importer.JournalClosed}
+	case w.IdleTimeout != 0 && idleTime >= w.IdleTimeout:
+		return readState{JournalState: importer.JournalIdle}
+	case idleTime < rotationDelay, !file.Unread.isEmpty():
+		return readState{JournalState: importer.JournalGrowing}
 	}
-	calendar, delay := w.Options.Catalog.Stores[0].Calendar, w.Options.Catalog.GetLateWindow()-dayEndMargin
-	day, _ := calendar.GetSlot(file.Pending.Last)
-	if _, dayEnd := calendar.GetDayBounds(day); w.state.StoreTime.Before(dayEnd.Add(max(delay, dayEndMargin))) {
-		return importer.JournalGrowing
+	openSince := w.getClosingEnd(file.Pending)
+	if w.IdleTimeout == 0 && idleTime >= dayEndMargin {
+		if file.Pending.isEmpty() {
+			return readState{JournalState: importer.JournalIdle}
+		}
+		// The days before this one close within dayEndMargin.
+		calendar, delay := w.Options.Catalog.Stores[0].Calendar, w.Options.Catalog.GetLateWindow()-dayEndMargin
+		day, _ := calendar.GetSlot(w.state.StoreTime.Add(-max(delay, dayEndMargin)))
+		if start, _ := calendar.GetDayBounds(day); start.After(openSince) {
+			openSince = start
+		}
 	}
-	return importer.JournalIdle
+	switch {
+	case !file.Pending.First.Before(openSince):
+		return readState{JournalState: importer.JournalGrowing}
+	case file.Pending.Last.Before(openSince):
+		return readState{JournalState: importer.JournalIdle}
+	}
+	return readState{importer.JournalIdle, openSince}
 }
 
 func (w *Watcher) readJournal(
@@ -154,6 +155,7 @@ func (w *Watcher) readJournal(
 		journal, err = importer.ReadJournal(ctx, input, importer.JournalRequest{
 			Options: w.Options, Path: file.Status.Name, Position: file.Position, Now: w.state.StoreTime,
 			State: state.JournalState, OpenSince: state.openSince, StepBytes: w.stepBytes, IsLegacy: isLegacy,
+			IsCatalogUnconfirmed: !w.isCatalogCurrent,
 		})
 		if info, statError := handle.Stat(); statError == nil && info.Size() < size {
 			return fs.ErrNotExist // It has been truncated since the listing.
@@ -187,11 +189,11 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 	if err != nil {
 		w.noteUnreadable(file, err)
 	} else {
-		w.omitHistory(file, &journal)
+		omitted := w.omitHistory(file, &journal)
 		if err := w.saveReceipts(file, journal.Receipts, file.LegacySize > 0); err != nil {
 			return err
 		}
-		w.noteProgress(file, journal)
+		w.noteProgress(file, journal, omitted)
 	}
 	file.readRevision, file.readState, file.isInterrupted = w.Options.Catalog.Revision, state, false
 	file.hasMore, file.isNew, file.readStatus = err == nil && journal.HasMore, false, file.Status
@@ -217,19 +219,24 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 
 // omitHistory removes the receipts that the directory had at its first listing, and that are too old for a gateway. The
 // lane claims no time before that listing, so their days are exact only if an import or an earlier outbox had them.
-func (w *Watcher) omitHistory(file *watchedFile, journal *importer.Journal) {
-	count, windowStart := len(journal.Receipts), w.state.StoreTime.AddDate(0, 0, -w.Options.Catalog.CorrectionWindowDays)
+func (w *Watcher) omitHistory(file *watchedFile, journal *importer.Journal) (omitted []importer.JournalReceipt) {
+	windowStart := w.state.StoreTime.AddDate(0, 0, -w.Options.Catalog.CorrectionWindowDays)
 	isTooOld := func(r importer.JournalReceipt) bool { return r.Time.Before(windowStart) }
 	if file.InitialEnd == 0 && slices.ContainsFunc(journal.Receipts, isTooOld) {
 		w.inheritInitialEnd(file)
 	}
 	journal.Receipts = slices.DeleteFunc(journal.Receipts, func(r importer.JournalReceipt) bool {
-		return (file.InitialEnd < 0 || r.Offset < file.InitialEnd) && isTooOld(r)
+		isOmitted := (file.InitialEnd < 0 || r.Offset < file.InitialEnd) && isTooOld(r)
+		if isOmitted {
+			omitted = append(omitted, r)
+		}
+		return isOmitted
 	})
-	if file.InitialEnd < 0 && len(journal.Receipts) < count {
+	if file.InitialEnd < 0 && len(omitted) > 0 {
 		w.Logger.Warn("a file has receipts from before the correction window, which only storesum import records",
 			"file", file.Status.Name)
 	}
+	return omitted
 }
 
 // noteUnreadable keeps the earliest time that the file can lack. Its pending receipts can no longer be finished.
@@ -242,23 +249,30 @@ func (w *Watcher) noteUnreadable(file *watchedFile, err error) {
 	file.Pending = period{}
 }
 
-// noteProgress follows the saving of journal.
-func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal) {
+// noteProgress follows the saving of journal. The omitted receipts only identify the file's content.
+func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal, omitted []importer.JournalReceipt) {
 	if file.Position.End == 0 {
 		file.filledAt = time.Now()
 	} else if journal.Next.End > file.Position.End && !file.hasMore && time.Since(file.filledAt) >= maxWriteTime {
 		file.IsAppended = true
 	}
-	w.markers.noteCopies(file, journal)
+	receipts := slices.Concat(journal.Receipts, omitted)
+	w.markers.noteCopies(file, receipts, journal.IsArchive)
 	var markers []*marker
 	var times period
 	var last *importer.JournalReceipt
 	isCut := false
 	file.Pending = period{}
-	for index := range journal.Receipts {
-		r := &journal.Receipts[index]
+	for index := range receipts {
+		r := &receipts[index]
 		if r.IsUndated {
 			isCut = isCut || r.MayGrow
+			continue
+		}
+		if r.ID != "" && (last == nil || r.Offset > last.Offset) {
+			last = r
+		}
+		if index >= len(journal.Receipts) {
 			continue
 		}
 		instant := r.Time
@@ -268,9 +282,6 @@ func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal) {
 		times = times.include(instant)
 		if r.MayGrow && !w.isSaved(r) {
 			file.Pending, markers = file.Pending.include(instant), append(markers, newReceiptMarker(r))
-		}
-		if r.ID != "" && (last == nil || r.Offset > last.Offset) {
-			last = r
 		}
 	}
 	if last != nil {

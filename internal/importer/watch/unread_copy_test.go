@@ -4,14 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestCopyOfAnUnreadContentWithoutAHeaderIsRead(t *testing.T) {
-	if knownbug.ExpectFailure(t, `expected the receipt 3`) {
-		return
-	}
 	runWatcher(t, func(f *fixture) {
 		f.writeText("first", f.readText("journal"))
 		f.writeText("journal", "")
@@ -25,5 +20,20 @@ func TestCopyOfAnUnreadContentWithoutAHeaderIsRead(t *testing.T) {
 		if saved := strings.Join(f.saved, " "); !strings.Contains(saved, "3:100") {
 			f.Fatalf("saved %q, expected the receipt 3", saved)
 		}
+	})
+}
+
+func TestUnreadCopyInheritsNoHeaderIfTheFilesHaveSeveral(t *testing.T) {
+	runWatcher(t, func(f *fixture) {
+		f.writeText("first", f.readText("journal"))
+		f.writeText("journal", "")
+		f.writeText("other", "Lane,Receipt,Time,Category,Amount,Units\n2,9,2026-01-13 15:09:07,milk,1.00,1\n")
+		f.requireGaps(2 * idleTimeout)
+		f.stop()
+		f.saved = nil
+		f.writeText("second", "2,10,2026-01-13 15:10:07,milk,3,2\n")
+		f.writeText("journal", formatRows(5))
+		f.startWatcher()
+		f.requireSaved(2*idleTimeout, "5:100", false)
 	})
 }

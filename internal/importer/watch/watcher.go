@@ -52,8 +52,9 @@ type Config struct {
 	IdleTimeout time.Duration
 	Options     importer.Options
 	Logger      *slog.Logger
-	// RefreshCatalog returns the catalog that replaces Options.Catalog. No file is read while it fails.
-	RefreshCatalog func(context.Context) (*chain.Catalog, error)
+	// RefreshCatalog returns the catalog that replaces Options.Catalog, and whether a gateway has just confirmed it.
+	// No file is read while it fails.
+	RefreshCatalog func(context.Context) (catalog *chain.Catalog, isCurrent bool, err error)
 
 	// stepBytes is that of importer.JournalRequest.
 	stepBytes int64
@@ -84,6 +85,8 @@ type Watcher struct {
 	closeRequest   atomic.Pointer[closeRequest]
 	// prunedDay is the UTC day on which old fingerprints were last deleted.
 	prunedDay cell.Day
+	// isCatalogCurrent is the last result of RefreshCatalog.
+	isCatalogCurrent bool
 }
 
 // New checks config, and stops the claims of sink until the first poll. Each poll checks the mapping, which can name a
@@ -154,11 +157,11 @@ func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore 
 	if err := w.saveState(false); err != nil {
 		return false, err
 	}
-	catalog, err := w.RefreshCatalog(ctx)
+	catalog, isCurrent, err := w.RefreshCatalog(ctx)
 	if err != nil {
 		return false, err
 	}
-	w.Options.Catalog = catalog
+	w.Options.Catalog, w.isCatalogCurrent = catalog, isCurrent
 	if _, err := mapping.NewSettings(catalog, w.Options.Mapping); err != nil {
 		return false, err
 	}
@@ -180,7 +183,7 @@ func (w *Watcher) applyListing(current listing) {
 	w.previousListingTime, w.state.observation, w.listedAt = w.state.StoreTime, current.observation, current.listedAt
 	w.markers = markerIndex{}
 	for _, lost := range w.losses {
-		w.markers.addMarkers(lost.markers, nil)
+		w.markers.addMarkers(lost.markers, lost.owner)
 	}
 	hasOtherNames, isNameInUse := false, map[string]bool{}
 	for id, listed := range current.files {
@@ -246,6 +249,9 @@ func (w *Watcher) applyStatus(file *watchedFile, listed listedFile) {
 	}
 	if !hasContent(file.Status) {
 		file.WrittenAt = w.state.SystemTime
+		if file.Position.End == 0 && file.Position.InheritedHeader != nil {
+			file.headerlessWriteAt = file.WrittenAt
+		}
 	}
 	if file.isArchived {
 		file.isArchived, file.isChanged = false, true
@@ -262,6 +268,9 @@ func (w *Watcher) applyStatus(file *watchedFile, listed listedFile) {
 			w.loseContent(file, status, isRead)
 			wasRead = false
 		}
+	}
+	if listed.overwritten == nil && file.mayHaveLostUnlistedContent(previous, wasRead) {
+		w.loseUnlistedContent(file)
 	}
 	if isGone {
 		w.loseContent(file, file.Status, wasRead && hasContent(file.Status))

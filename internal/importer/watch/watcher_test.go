@@ -49,6 +49,7 @@ type fixture struct {
 	stop                      func()
 	clockLead                 atomic.Int64
 	readThrough               atomic.Pointer[time.Time]
+	isGatewayDown             atomic.Bool
 	idleTimeout               time.Duration
 	stepBytes                 int64
 	openLimit                 int
@@ -71,7 +72,7 @@ type fixture struct {
 	isCrashed  bool
 }
 
-func (f *fixture) getCatalog(ctx context.Context) (*chain.Catalog, error) {
+func (f *fixture) getCatalog(ctx context.Context) (*chain.Catalog, bool, error) {
 	f.mutex.Lock()
 	catalog, delay, err := f.catalog, f.catalogDelay, f.catalogError
 	f.mutex.Unlock()
@@ -79,7 +80,7 @@ func (f *fixture) getCatalog(ctx context.Context) (*chain.Catalog, error) {
 	case <-time.After(delay):
 	case <-ctx.Done():
 	}
-	return catalog, cmp.Or(err, ctx.Err())
+	return catalog, !f.isGatewayDown.Load(), cmp.Or(err, ctx.Err())
 }
 
 func (f *fixture) setCatalogFault(delay time.Duration, err error) {
