@@ -154,6 +154,11 @@ func (s *Sender) sendBatch(ctx context.Context, c *connection) (report Report, i
 			outages = s.config.ListOutages()
 		}
 		s.outbox.getCheckedCoverage().TrimBefore(*c.deletedBefore).setClaim(&header, through, outages, previous.TillsRetry)
+		if s.config.OnClaim != nil {
+			if err := s.config.OnClaim(); err != nil {
+				return report, false, err
+			}
+		}
 	}
 	if previous.Version < lane.Version {
 		header = header.ConvertToVersion1()

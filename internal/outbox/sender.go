@@ -50,6 +50,8 @@ type SenderConfig struct {
 	CopyCount int
 	// ListOutages, unless nil, returns the times at which the lane could not confirm, beyond Coverage.Downtimes.
 	ListOutages func() []lane.Span
+	// OnClaim, unless nil, precedes each claim. By then a gateway's clock has checked Status.Coverage, if it can.
+	OnClaim func() error
 	// OnReport, unless nil, receives the reply to each batch of lineCount lines from the sequence number first.
 	OnReport func(first uint64, lineCount int, report Report)
 }

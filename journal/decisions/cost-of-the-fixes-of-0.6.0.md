@@ -5,7 +5,7 @@ Release 0.5.0 (`35c90a62`) alternated with a commit of 0.6.0 on an otherwise idl
 
 - In the storm, each median of 0.6.0 is within the range of 0.5.0. One run had a page p99 of 212, twice the worst of 0.5.0.
 - The gateway ingests 3% slower, and its peak memory in a burst is about 7 MB higher.
-- **One of three failover runs of 0.6.0 failed**, with a flagged day. Its cause is unknown.
+- **One of three failover runs of 0.6.0 failed**, with a flagged day. Its [cause](../bugs/disk-loss-after-first-reply-moves-lane-start.md) was found later.
 
 ## The storm: `35c90a62` and `376a7f8f`
 
@@ -84,7 +84,7 @@ With seed 7103, `88d3dd30` exited with status 1. The day 2025-01-06 was `partial
 The day was 110 baskets below the tills, which equals the baskets posted late. So the sales were counted, and the failure is a flag that remained.
 
 A seed fixes the faults, but not how the processes interleave. To get logs, that seed ran five more times on 2 cores of a loaded machine: twice at `88d3dd30`, and three times at `7a54a52d`.
-None had an inexact day. That does not show that the cause is fixed, or that 0.5.0 lacks it, and no test reproduces it.
+None had an inexact day. A later run [reproduced it](../bugs/disk-loss-after-first-reply-moves-lane-start.md), with logs.
 
 ## Not measured
 

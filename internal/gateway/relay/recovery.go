@@ -64,6 +64,8 @@ func (r *replicator) correctCoverage(e recovery) outbox.Coverage {
 	isRolledBack := e.Cursor.Incarnation != 0 && (!r.outbox.HasCursor(e.Cursor) || r.downtime.Start.Before(e.RunningAt))
 	if isRolledBack {
 		coverage = e.Coverage
+		// The observation can precede that check. This process's wall clock must not move a start that it has not set.
+		coverage.Unchecked.HasSince = coverage.Unchecked.HasSince && !r.watermark.hasCheckedSince()
 	}
 	coverage = r.watermark.restoreCoverage(coverage) // The peer may not have seen the last reconciliation.
 	isCopied := r.outbox.IsCopied()
@@ -190,7 +192,7 @@ func (r *Relay) recordUptime(ctx context.Context) error {
 		}
 		r.outages.listUnresolved() // This detects a pause.
 		if isReconciled {
-			if err := r.watermark.recordCoverage(r.outbox.GetStatus().Coverage); err != nil {
+			if err := r.watermark.recordCoverage(r.outbox); err != nil {
 				return err
 			}
 		}

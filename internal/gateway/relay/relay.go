@@ -104,7 +104,7 @@ func (r *Relay) prepareDelivery(openedAt time.Time) (err error) {
 	}
 	delivery := outbox.SenderConfig{
 		Lane: r.config.Lane, Gateways: r.config.Gateways, ListOutages: r.outages.listUnresolved,
-		OnReport: r.reports.routeReport,
+		OnClaim: func() error { return r.watermark.recordCoverage(r.outbox) }, OnReport: r.reports.routeReport,
 	}
 	if r.config.Peer == nil {
 		delivery.CopyCount, err = 1, r.reconcileAlone(lastDowntime)

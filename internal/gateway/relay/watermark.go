@@ -36,6 +36,7 @@ type watermark struct {
 	mutex   sync.Mutex
 	file    *os.File
 	counter uint64
+	failure error
 }
 
 // openWatermark ignores a file that is damaged or of another boot.
@@ -114,16 +115,20 @@ func (w *watermark) recordReconciliation(vector outbox.Vector, coverage outbox.C
 	return nil
 }
 
-// recordCoverage follows a change of the coverage after the reconciliation.
-func (w *watermark) recordCoverage(coverage outbox.Coverage) error {
+// recordCoverage follows a change of the coverage of queue after the reconciliation. Its failure is permanent.
+func (w *watermark) recordCoverage(queue *outbox.Outbox) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.file == nil || reflect.DeepEqual(w.Coverage, coverage) {
-		return nil
+	if coverage := queue.GetStatus().Coverage; w.file != nil && w.failure == nil &&
+		!reflect.DeepEqual(w.Coverage, coverage) {
+		w.Coverage = coverage
+		w.failure = w.replaceFile()
 	}
-	w.Coverage = coverage
-	return w.replaceFile()
+	return w.failure
 }
+
+// hasCheckedSince reports whether a gateway's clock has confirmed the start of the last process's coverage.
+func (w *watermark) hasCheckedSince() bool { return w.IsComplete && !w.Coverage.Unchecked.HasSince }
 
 // restoreCoverage returns the coverage of the boot's last process, within saved, which may be that of an old disk.
 func (w *watermark) restoreCoverage(saved outbox.Coverage) outbox.Coverage {
