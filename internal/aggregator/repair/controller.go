@@ -70,31 +70,44 @@ func (c *Controller) Run(ctx context.Context) {
 func (c *Controller) runStep(ctx context.Context) (blockedShards []chain.ShardCode) {
 	status, silences := c.Node.GetRegister().GetStatus(), c.Node.ListSilences()
 	catalog := status.Catalog
-	shards := listAffectedShards(catalog, c.Node.GetID(), silences)
+	shards := ListAffectedShards(catalog, c.Node.GetID(), silences)
 	if len(shards) == 0 || status.Snapshot == nil || !status.HasQuorum {
 		return nil
 	}
+	step := c.PlanStep(catalog, shards, c.fetchReports(ctx, catalog, shards, silences), c.Node.MeasureStoreBytes())
+	if len(step.ChangedShards) == 0 {
+		return step.BlockedShards
+	}
+	if err := c.Node.GetRegister().CommitPlacement(ctx, status.Value, step.Placement); err != nil {
+		c.Logger.Info("a step of a repair was not committed", "error", err) // Usually another replica was first.
+	} else {
+		c.Logger.Warn("committed a step of a repair", "placement_number", step.Placement.Number,
+			"replaced", step.Placement.Replaced, "shards", step.ChangedShards)
+	}
+	return step.BlockedShards
+}
+
+// Step is the result of one check. Placement is to be committed unless ChangedShards is empty.
+type Step struct {
+	Placement                    chain.Placement
+	ChangedShards, BlockedShards []chain.ShardCode
+}
+
+// PlanStep is the part of a check that does no I/O, which the simulation runs too.
+func (c *Controller) PlanStep(
+	catalog *chain.Catalog, shards []chain.ShardCode, reports map[string]*wire.RepairReport, storeBytes uint64,
+) Step {
 	if c.stalledCounts == nil || c.placementNumber != catalog.Placement.Number {
 		c.stalledCounts, c.placementNumber = map[chain.ShardCode]int{}, catalog.Placement.Number
 	}
-	p := planner{catalog: catalog, storeBytes: c.Node.MeasureStoreBytes(), stalledCounts: c.stalledCounts}
-	p.reports = c.fetchReports(ctx, catalog, shards, silences)
+	p := planner{catalog: catalog, reports: reports, storeBytes: storeBytes, stalledCounts: c.stalledCounts}
 	p.planStep(shards)
-	if len(p.changedShards) == 0 {
-		return p.blockedShards
-	}
 	p.next.Number++
-	if err := c.Node.GetRegister().CommitPlacement(ctx, status.Value, p.next); err != nil {
-		c.Logger.Info("a step of a repair was not committed", "error", err) // Usually another replica was first.
-	} else {
-		c.Logger.Warn("committed a step of a repair", "placement_number", p.next.Number, "replaced", p.next.Replaced,
-			"shards", p.changedShards)
-	}
-	return p.blockedShards
+	return Step{p.next, p.changedShards, p.blockedShards}
 }
 
-// listAffectedShards returns the shards of nodeID that are being repaired or merged, or have a failed member.
-func listAffectedShards(
+// ListAffectedShards returns the shards of nodeID that are being repaired or merged, or have a failed member.
+func ListAffectedShards(
 	catalog *chain.Catalog, nodeID string, silences map[string]time.Duration,
 ) (shards []chain.ShardCode) {
 	timeout, isEnabled := catalog.GetReplaceAfter()

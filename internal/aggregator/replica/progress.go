@@ -11,6 +11,9 @@ const (
 	repairTimeout = 3 * time.Second
 	// diskCheckLifetime is how long a successful Disk.SaveState shows that the next one will succeed.
 	diskCheckLifetime = time.Second
+	// idleFailureLifetime is how long a failed write counts on a node without shards, which has no later one. A repair
+	// prefers other targets meanwhile.
+	idleFailureLifetime = time.Minute
 )
 
 // diskHealth is what the results of writes say about the disk.
@@ -18,6 +21,7 @@ type diskHealth struct {
 	// writeDeadline is diskTimeout after the last write ended, or after the first of those in progress started.
 	writeDeadline      time.Duration
 	hasLastWriteFailed bool
+	lastWriteAt        time.Duration
 }
 
 // startWrite reserves the one write of s.
@@ -32,7 +36,7 @@ func (n *Node) startWrite(s *store) {
 // recordWriteResult counts a delta that the join rejected as a success. The sync that came with it has succeeded, and
 // a retry is rejected as stale when that sync saves its first attempt.
 func (n *Node) recordWriteResult(err error) {
-	n.hasLastWriteFailed = isDiskFailure(err)
+	n.hasLastWriteFailed, n.lastWriteAt = isDiskFailure(err), n.GetTime()
 	if n.hasLastWriteFailed {
 		n.counters.DiskFailures++
 	}
@@ -41,7 +45,10 @@ func (n *Node) recordWriteResult(err error) {
 func (n *Node) isDiskStalled() bool { return n.writeCount > 0 && n.GetTime() >= n.writeDeadline }
 
 // IsDiskFailing reports whether the last write failed, or none has ended for diskTimeout.
-func (n *Node) IsDiskFailing() bool { return n.hasLastWriteFailed || n.isDiskStalled() }
+func (n *Node) IsDiskFailing() bool {
+	isExpired := len(n.heldShards) == 0 && n.GetTime() >= n.lastWriteAt+idleFailureLifetime
+	return n.hasLastWriteFailed && !isExpired || n.isDiskStalled()
+}
 
 // updateRepairDeadline starts repairTimeout when s falls behind. Each new local state restarts it.
 func (n *Node) updateRepairDeadline(s *store) {

@@ -3,9 +3,11 @@ package replica
 import (
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -134,5 +136,25 @@ func TestRecentDeltasStayWithinTheirLimit(t *testing.T) {
 	deltas, _ := n.stores[0].listRecentDeltas(&wire.Fetch{FromEpoch: 1, FromVersion: 1998})
 	if len(deltas) != 2 || len(deltas[1].Summary.Gaps) != 1000 {
 		t.Errorf("%d cached deltas follow version 1998, expected 2 with their gaps", len(deltas))
+	}
+}
+
+// A spare writes nothing after a cancelled move, so no success would make it a repair's target again.
+func TestFailedWriteExpiresOnlyOnANodeWithoutShards(t *testing.T) {
+	s := newStalledNode(1, "b", "c")
+	s.node.recordWriteResult(syscall.ENOSPC)
+	s.now += idleFailureLifetime
+	if !s.node.IsDiskFailing() {
+		t.Error("the failure of a replica has expired")
+	}
+	s.node.recordWriteResult(syscall.ENOSPC)
+	catalog := s.node.catalog.Clone()
+	catalog.Placement.Shards = slices.Repeat([]chain.Shard{{Replicas: []string{"b", "c"}}}, 2)
+	s.node.SetCatalog(catalog, 2)
+	for _, isExpected := range []bool{true, false} {
+		if s.node.IsDiskFailing() != isExpected {
+			t.Errorf("at %v, expected IsDiskFailing to be %t", s.now, isExpected)
+		}
+		s.now += idleFailureLifetime
 	}
 }

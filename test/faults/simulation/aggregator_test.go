@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/repair"
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
@@ -34,6 +35,7 @@ type aggregator struct {
 	// hasLostData is set from a loss of fsynced data until the node is ready under the newest catalog.
 	hasLostData bool
 	pausedUntil time.Duration
+	isDead      bool // No process starts.
 }
 
 // process is one run of an aggregator. It implements replica.Disk and replica.Network.
@@ -41,6 +43,8 @@ type process struct {
 	*aggregator
 	node *replica.Node
 	db   *storage.DB
+	// repairs runs only in a world with runsRepairs.
+	repairs repair.Controller
 	// hasLatentDamage is set from the corruption of a file until the node has handled it.
 	hasLatentDamage bool
 }
@@ -61,7 +65,7 @@ func (a *aggregator) replaceDisk(image aggregatorImage) {
 }
 
 func (a *aggregator) startProcess() {
-	if a.process != nil {
+	if a.process != nil || a.isDead {
 		return
 	}
 	w, p := a.world, &process{aggregator: a, hasLatentDamage: a.disk.isCorrupted}

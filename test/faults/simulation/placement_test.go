@@ -90,7 +90,7 @@ func (w *world) advanceMove() bool {
 		target.runStep(func() { target.installCatalog(catalog) })
 	}
 	code := w.findMovingShard()
-	if code < 0 {
+	if code < 0 || w.runsRepairs {
 		return true
 	}
 	shard, hasPassed := catalog.Placement.Shards[code], map[string]bool{}

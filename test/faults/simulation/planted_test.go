@@ -59,6 +59,10 @@ var plantedFullDiskBugs = []plantedBug{
 	{"a full disk recovers without an announced state", "recovery.go", "!s.local.head.Less(e.announced) && ", ""},
 }
 
+var plantedRepairBugs = []plantedBug{
+	{"a repair waits for a failing disk", "../repair/plan.go", "(cannotWrite || ", "(cannotWrite && false || "},
+}
+
 var plantedConfirmationBugs = []plantedBug{
 	{"any peer confirms the catalog", "confirmation.go", "2*count >= n.memberCount", "count >= 2"},
 	{"an old disk confirms the catalog", "confirmation.go", "return n.hasMergedCatalog && ", "return "},
@@ -108,6 +112,10 @@ func TestPlantedMajorityLossBugsAreCaught(t *testing.T) {
 
 func TestPlantedFullDiskBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestPromisesHoldWhenReplicasRestartOnFullDisks", plantedFullDiskBugs)
+}
+
+func TestPlantedRepairBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestRepairEndsDespiteAFaultAtEachStep", plantedRepairBugs)
 }
 
 func TestPlantedConfirmationBugsAreCaught(t *testing.T) {

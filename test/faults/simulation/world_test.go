@@ -40,6 +40,7 @@ type world struct {
 	hasLostMajority bool
 
 	finishesAsRepair    bool          // Moves end by the rule of automatic repair, which skips silent replicas.
+	runsRepairs         bool          // The aggregators make all moves, with the real planner.
 	reservesVersions    bool          // Each cellSource announces its releases, and sends them in parts.
 	isScripted          bool          // No random faults and no random sales.
 	exclusionFaultUntil time.Duration // The end of the last injectFaultAfterExclusion.
