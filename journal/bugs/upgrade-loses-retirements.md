@@ -11,5 +11,6 @@ An independent tester (a model) found it before the release.
 **Rejected.** To keep the old inference for old backups, unless a later header has changed the store. A readmission changes no entry of a store without a retirement, so the headers cannot show it.
 
 **Still open.** A backup from before that `cluster apply` leaves the store unavailable until `clear-gaps`.
+Under 0.5.0, `cluster renew` readmitted a store without any record in its entry, and without any edit if no aggregator was reachable. So the backup and an older output directory are the same whether or not the store has traded since, and an answer was [wrong in that history](restore-takes-live-store-for-retired.md). The refusal is right for both. It needs a backup from before the upgrade's last step, so no later restore pays for it.
 
 **Tests.** `cases.TestApplyRetiresAStoreThatAnEarlierReleaseRevoked` and `cases.TestApplyRetiresNoStoreThatARestoreHasLeftUnavailable`. `cases.TestStoreThatAnEarlierReleaseRevokedSurvivesABackupFromBeforeApply` is marked as failing.

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/crdt"
 )
 
 // loseMajority leaves the checks of answers, for a fault that removes a majority's copies of acked states by itself.
@@ -104,4 +106,19 @@ func runMajorityLossSeed(seed uint64) *scheduler {
 
 func TestNoOldVersionIsAnsweredAfterAMajorityLoss(t *testing.T) {
 	runFewerSeeds(t, runMajorityLossSeed, "ack", "answer", "majority loss found")
+}
+
+// The disks and messages equal those of a restart before version 2, which must answer for an offline store.
+func TestMajorityOfOldDisksAnswersItsVersionUntilTheGatewayReturns(t *testing.T) {
+	w := newScriptedWorld(getCatalogs()[3])
+	w.runScript("backup a b; kill c; release g0; wait 1s")
+	w.requireDescription(t, "g0: version 2, acked 2")
+	w.loseMajority()
+	w.history[0].newest = crdt.Head{}
+	w.runScript("kill g0; restore a b; start a b c; wait 5s")
+	w.requireDescription(t, "a: holds 1, answers 1")
+	w.runScript("start g0; wait 5s")
+	if version := w.history[0].newest.Version; version < 2 {
+		t.Errorf("the newest version is %d after the gateway's return, expected at least 2", version)
+	}
 }
