@@ -55,3 +55,15 @@ func TestUnreportedTimeOfALaneFlagsTheWindowBeforeIt(t *testing.T) {
 		})
 	}
 }
+
+func TestLaneThatIsListedForANewSeasonHasLostNothing(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b", To: new(getTestDay(1))})
+	s.reportUntil(2*oneDay+time.Hour, s.a, s.b)
+	s.reportUntil(9*oneDay, s.a)
+	s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b", From: new(getTestDay(10))})
+	s.b = &testOutbox{laneID: "b", id: "b2", since: 9 * oneDay}
+	s.reportUntil(11*oneDay+8*time.Hour, s.a, s.b)
+	s.requireGaps("")
+	s.requireUnverifiedDays("")
+}

@@ -4,6 +4,7 @@ package gateway
 // aggregator's clock agrees with the wall clock.
 
 import (
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -20,10 +21,20 @@ func (e *engine) listEarlyDays() {
 	gaps.addAll(days)
 }
 
-// noteDisputedStart follows an adoption, whose gap ends on the day of this process's start.
-func (e *engine) noteDisputedStart() {
-	if !e.clock.readTime().isConfirmed() {
-		e.disputedStartDay = e.getDay(e.clock.getStartTime().Unix())
+// disputedLoss describes an adoption under clocks that disagreed, until an aggregator's agrees with the wall clock.
+type disputedLoss struct {
+	// LastDay ends the adoption's gap. It is that of the process's start by the latest clock.
+	LastDay cell.Day `json:"last_day"`
+	// AdoptedThrough is the latest time that the adopted versions have reached, in Unix seconds.
+	AdoptedThrough int64 `json:"adopted_through,omitempty"`
+}
+
+// noteDisputedStart precedes the adoption of central, whose gap ends on the day of this process's start.
+func (e *engine) noteDisputedStart(central *wire.Summary) {
+	if disputed := &e.state.DisputedLoss; !e.clock.readTime().isConfirmed() || disputed.LastDay != 0 {
+		disputed.LastDay = max(disputed.LastDay, e.getDay(e.clock.getStartTime().Unix()))
+		disputed.AdoptedThrough = max(disputed.AdoptedThrough, central.ReleasedThrough, central.RecordedThrough,
+			central.AnnouncedThrough)
 	}
 }
 
@@ -32,21 +43,41 @@ func (e *engine) noteDisputedStart() {
 func (g *Gateway) correctClockGaps() {
 	_, err := g.updateState(func(e *engine) error {
 		e.clock.readTime() // If the trusted time steps back, the early days were wrong.
-		if len(e.clock.earlyDays) == 0 && e.disputedStartDay == 0 {
+		if len(e.clock.earlyDays) == 0 && e.state.DisputedLoss.LastDay == 0 {
 			return nil
 		}
 		e.builder.gaps[wire.Gap_WRONG_CLOCK].removeAll(e.clock.earlyDays)
-		if last := e.getDay(e.clock.getStartTime().Unix()); e.disputedStartDay != 0 && last > e.disputedStartDay {
-			days := daySet{{First: e.disputedStartDay + 1, Last: last}}
-			if err := e.listPossiblyLostDays(days, "the clock was slow when this gateway replaced another"); err != nil {
-				return err
-			}
+		if err := e.correctDisputedLoss(); err != nil {
+			return err
 		}
 		return e.runRelease(privacy.RunOptions{})
 	})
 	if err == nil {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		g.clock.earlyDays, g.disputedStartDay = nil, 0
+		g.clock.earlyDays = nil
 	}
+}
+
+// correctDisputedLoss makes the gap of a disputed adoption reach this process's start, which is no earlier than the
+// loss. It takes back the doubts about the days that have yet to begin, even by the lost gateway's clock.
+func (e *engine) correctDisputedLoss() error {
+	disputed, current := e.state.DisputedLoss, &e.state.Recovery
+	if disputed.LastDay == 0 {
+		return nil
+	}
+	e.state.DisputedLoss, e.needsCheckpoint = disputedLoss{}, true
+	if last := e.getDay(e.clock.getStartTime().Unix()); last > disputed.LastDay {
+		days := daySet{{First: disputed.LastDay + 1, Last: last}}
+		return e.listPossiblyLostDays(days, "the clock was slow when this gateway replaced another")
+	}
+	through := max(e.clock.now.Add(clockTolerance).Unix(), disputed.AdoptedThrough, current.Horizon)
+	if firstDay := e.getDay(through) + 1; firstDay <= disputed.LastDay {
+		e.builder.gaps[wire.Gap_GATEWAY_REPLACED].remove(firstDay, disputed.LastDay)
+		current.Quarantine.Days.remove(firstDay, disputed.LastDay)
+		current.Quarantine.Before = min(current.Quarantine.Before, through+1)
+		current.ForgetEmptyDays(firstDay)
+		e.state.Lanes.LossTime = min(e.state.Lanes.LossTime, through)
+	}
+	return nil
 }

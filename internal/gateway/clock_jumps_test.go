@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // newConnectedStore returns a store on a system clock at noon of day 1, whose first day is verified.
@@ -92,9 +91,6 @@ func TestLossGapReachesTheConfirmedStart(t *testing.T) {
 }
 
 func TestCorrectionOfTheBootTimeExtendsEachOfflineRestart(t *testing.T) {
-	if knownbug.ExpectFailure(t, "day 2 is exact") {
-		return
-	}
 	s, clock := newConnectedStore(t)
 	for range 2 {
 		s.restart(s.disk.CopyAfterPowerLoss(nil))
@@ -102,32 +98,27 @@ func TestCorrectionOfTheBootTimeExtendsEachOfflineRestart(t *testing.T) {
 	}
 	clock.offset = 14 * time.Hour // The first restart took that long.
 	s.observeTrueTime(clock)
-	if !s.listUnverifiedDays().contains(getTestDay(2)) {
-		t.Error("day 2 is exact, although the machine was off until 02:00")
-	}
+	s.requireUnverifiedDays("1..2 5..6 9..10")
 }
 
 func TestWrongClockOfTheOnlyAggregatorMisdatesNoLoss(t *testing.T) {
-	for name, test := range map[string]struct {
-		offset  time.Duration
-		symptom string
-	}{
-		"slow until a restart": {-12 * time.Hour, "gateway_replaced 1..1"},
-		"fast":                 {30 * oneDay, "gateway_replaced 1..32"},
-	} {
+	for name, offset := range map[string]time.Duration{"slow until a restart": -12 * time.Hour, "fast": 30 * oneDay} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.ExpectFailure(t, `gaps are "`+test.symptom) {
-				return
-			}
 			s, clock := newConnectedStore(t)
 			s.editStore(func(store *chain.Store) { store.TillsRetry = true })
 			clock.elapsed = 2*oneDay + 10*time.Hour
 			s.restart(nil)
-			s.ObserveCentralTime(testStart.Add(clock.elapsed + test.offset))
+			s.ObserveCentralTime(testStart.Add(clock.elapsed + offset))
 			s.syncCentral()
 			s.restart(s.disk.CopyFiles())
 			s.observeTrueTime(clock)
 			s.requireGaps("gateway_replaced 1..2, no_transactions 1..1")
+			s.runHours(clock, 24)
+			s.send(newSales("later", 20, 3*oneDay+9*time.Hour)...)
+			s.runHours(clock, 48)
+			if s.isFlagged(3) || s.engine.state.Recovery.UnallocatedDays.contains(getTestDay(3)) {
+				t.Errorf("day 3 is flagged or unallocated; the gaps are %q", s.formatGaps())
+			}
 		})
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/lane"
 )
 
 // downtimeState is the part of a checkpoint that describes the start of the recording.
@@ -25,6 +27,9 @@ type downtimeState struct {
 	// LackedTillsRetry is set if tills_retry was false at the last commit, and so in any downtime since, or before a
 	// restart that is not yet measured.
 	LackedTillsRetry bool `json:"lacked_tills_retry,omitempty"`
+	// UnmeasuredRestarts looked short, and no second clock has agreed since. Without a battery-backed clock each can have
+	// been longer, by the time that the clock gains at a later restart.
+	UnmeasuredRestarts []lane.Span `json:"unmeasured_restarts,omitempty"`
 }
 
 // markDowntimes marks the days of the downtimes that this process knows. It is idempotent, and precedes each commit,
@@ -39,7 +44,7 @@ func (e *engine) markDowntimes() {
 		return
 	}
 	days := slices.Clone(e.failedBatchDays)
-	for _, downtime := range e.clock.listDowntimes(e.savedClock) {
+	for _, downtime := range append(e.clock.listDowntimes(e.savedClock), e.refreshUnmeasuredRestarts()...) {
 		if !isCovered {
 			days.add(e.getDay(downtime.Start), e.getDay(downtime.End))
 		}
@@ -58,6 +63,29 @@ func (e *engine) markDowntimes() {
 
 func (c *trustedClock) canRestartGrow() bool {
 	return c.reader != nil && c.restart.Start != 0 && !c.isRestartMeasured
+}
+
+// refreshUnmeasuredRestarts returns the restarts of earlier processes, each extended by the length of this one's. The
+// caller marks their days in the same commit.
+func (e *engine) refreshUnmeasuredRestarts() (extended []privacy.Downtime) {
+	const maxRestartCount, millisecondsPerSecond = 16, 1000
+	restart, saved := e.clock.restart, e.state.UnmeasuredRestarts
+	own := lane.Span{Since: restart.Start * millisecondsPerSecond, Through: restart.End * millisecondsPerSecond}
+	hasOwn := false
+	for _, span := range saved {
+		if span.Since < own.Since {
+			end := min(min(span.Through, own.Since)/millisecondsPerSecond+restart.End-restart.Start, e.clock.now.Unix())
+			extended = append(extended, privacy.Downtime{Start: span.Since / millisecondsPerSecond, End: end})
+		}
+		hasOwn = hasOwn || span.Through >= own.Since
+	}
+	switch {
+	case !e.clock.canRestartGrow() && len(saved) > 0:
+		e.state.UnmeasuredRestarts, e.needsCheckpoint = nil, true
+	case e.clock.canRestartGrow() && e.clock.startLead == 0 && !hasOwn:
+		e.state.UnmeasuredRestarts, e.needsCheckpoint = lane.JoinSpans(append(saved, own), maxRestartCount), true
+	}
+	return extended
 }
 
 // markTradedDays marks each day of a downtime on which the store may have traded.

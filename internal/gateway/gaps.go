@@ -66,7 +66,8 @@ type coverageState struct {
 	// Downtimes has the intervals that can still extend a late window.
 	Downtimes []privacy.Downtime `json:"downtimes,omitempty"`
 	// LateBuyers is saved because a start applies only the log that follows the checkpoint.
-	LateBuyers lateBuyers `json:"late_buyers,omitempty"`
+	LateBuyers   lateBuyers   `json:"late_buyers,omitempty"`
+	DisputedLoss disputedLoss `json:"disputed_loss,omitzero"`
 	// CopiedDays may lack transactions because the directory is a copy of a running gateway's, until the next claim.
 	CopiedDays daySet `json:"copied_days,omitempty"`
 }

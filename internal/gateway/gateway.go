@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/pos"
@@ -69,8 +68,6 @@ type session struct {
 	// them that no commit has marked.
 	failedBatchDays, uncommittedFailedDays daySet
 	hasFailedDaysFile                      bool
-	// disputedStartDay is the last day of the gap of an adoption under clocks that disagreed, or 0.
-	disputedStartDay cell.Day
 	// hasOwnMark and hasCopiedMark describe the file runningMarkName.
 	hasOwnMark, hasCopiedMark bool
 	// rebuildCount counts the rebuilds that damage has caused in this process, and lastDamage is the last cause.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/lane"
 )
 
@@ -77,18 +76,22 @@ func TestSlowUncheckedClockRejectsNoConfirmedSale(t *testing.T) {
 }
 
 func TestFailbackFromASlowStandbyPostsNothingLate(t *testing.T) {
-	if knownbug.ExpectFailure(t, `days are posted late`) {
-		return
-	}
 	s := newSyncedLaneStore(t)
 	s.tradeInBothLanes(oneDay + 12*time.Hour)
 	s.syncAsNewProcess()
-	s.config.ManualTime = testStart.Add(18 * time.Hour)
+	clock := &fakeClock{elapsed: oneDay + 14*time.Hour, offset: -20 * time.Hour}
+	s.config.Clock = clock.readTime
 	s.restart(map[string][]byte{})
+	s.ObserveCentralTime(testStart.Add(clock.elapsed))
 	s.syncAsNewProcess()
 	s.a.lines = append(s.a.lines, newSales("slow", 20, oneDay+14*time.Hour)...)
-	s.reportUntil(20*time.Hour, s.a, s.b)
+	for range 2 {
+		s.deliverThrough(s.a, testStart.Add(clock.elapsed))
+		s.deliverThrough(s.b, testStart.Add(clock.elapsed))
+		s.runHours(clock, 1)
+	}
 	s.syncAsNewProcess()
+	s.config.Clock, s.clock.now = nil, testStart.Add(clock.elapsed)
 	s.takeOverAt(oneDay + 16*time.Hour)
 	s.tradeInBothLanes(oneDay + 17*time.Hour)
 	s.tradeInBothLanes(2*oneDay + 10*time.Hour)
@@ -96,4 +99,5 @@ func TestFailbackFromASlowStandbyPostsNothingLate(t *testing.T) {
 	if posted := s.GetSummary().PostedLate; posted != nil {
 		t.Errorf("days are posted late: %v", posted)
 	}
+	s.requireHealed()
 }

@@ -20,9 +20,11 @@ type laneLosses struct {
 }
 
 // noteReplacedOutbox precedes the batch of header. A till, or a relay without a peer, knows nothing of its lost outbox,
-// and only begins its claims after the end of cursor.
+// and only begins its claims after the end of cursor. A lane that is listed anew, as for a season, has lost nothing.
 func (e *engine) noteReplacedOutbox(cursor lane.Cursor, header lane.Header) {
-	if through := cursor.GetThrough(); !through.IsZero() && through.Before(header.Since.Truncate(time.Millisecond)) {
+	through := cursor.GetThrough()
+	if !through.IsZero() && through.Before(header.Since.Truncate(time.Millisecond)) &&
+		slices.Contains(listExpectedLanes(e.store.Lanes, e.getDay(through.Unix())), header.Lane) {
 		e.addUnreportedLoss(through, header.Since)
 	}
 }

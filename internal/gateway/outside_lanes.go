@@ -85,24 +85,13 @@ func (e *engine) findNewLaneDays(lines []pos.Line) (days daySet, _ error) {
 	return days, nil
 }
 
-// isMarkCopied reports whether the aggregators have the mark of days, or two outboxes have. One outbox is enough if no
-// other lane is reporting. Days before the replay need no copy in an outbox, since no lane proves them.
+// isMarkCopied reports whether the aggregators or the outboxes have the mark of days. Days before the replay need no
+// copy in an outbox, since no lane proves them.
 func (e *engine) isMarkCopied(days daySet) bool {
-	if e.ackedVersion >= e.state.Lanes.MarkVersion {
-		return true
-	}
 	days = slices.Clone(days)
 	days.remove(0, e.getReplayStart()-1)
-	copyCount, awaitedCount := 0, 0
-	for _, listed := range e.store.Lanes {
-		saved, _ := decodeDoubts(e.state.Lanes.Exchanges[listed.ID].Received) // IngestLane has checked it.
-		if len(days.subtract(saved.Outside)) == 0 {
-			copyCount++
-		} else if e.clock.now.UnixMilli()-e.state.Lanes.Cursors[listed.ID].ClaimTime <= maxLaneSilence.Milliseconds() {
-			awaitedCount++
-		}
-	}
-	return copyCount >= 2 || copyCount == 1 && awaitedCount == 0
+	return e.ackedVersion >= e.state.Lanes.MarkVersion ||
+		e.areDoubtsCopied(func(saved doubts) bool { return len(days.subtract(saved.Outside)) == 0 })
 }
 
 // markResubmitted marks the days of the lines of resubmitted that are now recorded. A replay rejects those again.

@@ -20,7 +20,7 @@ type RejectedEntry struct {
 	// PossibleDays are the other days that a line without a valid time may be of. They are gaps too.
 	PossibleDays []cell.Day `json:"possible_days,omitempty"`
 	RejectedAt   time.Time  `json:"rejected_at"`
-	// ConfirmedAt is when a relay confirmed a malformed or misdated line that another gateway may have rejected before.
+	// ConfirmedAt is when a relay confirmed a malformed or misdated line, which another gateway may have rejected before.
 	ConfirmedAt time.Time `json:"confirmed_at,omitzero"`
 	// HidesNoAmount marks an entry whose days are no gaps.
 	HidesNoAmount bool `json:"hides_no_amount,omitempty"`

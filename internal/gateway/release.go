@@ -158,15 +158,18 @@ func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 }
 
 // coarsenLatestTime returns a bound on every transaction's time that does not reveal the time of one: the clock or,
-// if tills run ahead of it, the end of the current hour or else of the latest transaction's day.
+// if tills run ahead of it, the end of the current hour or else of the latest transaction's day. A successor cannot
+// fold a sale up to that bound, so a slow gateway first tries an aggregator's clock.
 func (e *engine) coarsenLatestTime() int64 {
 	calendar := e.store.Calendar
-	_, hourEnd := calendar.GetSlotBounds(calendar.GetSlot(e.clock.now))
-	for _, bound := range []int64{e.clock.now.Unix(), hourEnd.Unix() - 1} {
-		if e.state.LatestTime <= bound {
-			return bound
+	_, dayEnd := calendar.GetDayBounds(e.getDay(e.state.LatestTime))
+	for _, now := range []time.Time{e.clock.now, minTime(e.clock.central, dayEnd.Add(-time.Second))} {
+		_, hourEnd := calendar.GetSlotBounds(calendar.GetSlot(now))
+		for _, bound := range []int64{now.Unix(), hourEnd.Unix() - 1} {
+			if e.state.LatestTime <= bound {
+				return bound
+			}
 		}
 	}
-	_, dayEnd := calendar.GetDayBounds(e.getDay(e.state.LatestTime))
 	return dayEnd.Unix() - 1
 }

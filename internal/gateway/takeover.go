@@ -104,7 +104,7 @@ func (e *engine) continueFromCentral(central *wire.Summary, absent absentDays) e
 	e.state.DroppedGaps.removeAll(e.listUnrecordedDays(central))
 	e.builder.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedGaps)
 	e.state.DroppedDays, e.state.DroppedGaps, e.state.CopiedDays = nil, nil, nil
-	e.noteDisputedStart()
+	e.noteDisputedStart(central)
 	suspectDays := e.listSuspectDays(central)
 	suspectDays.addAll(absent.lostDays)
 	// The totals behind an adopted mismatch are lost, so the agreement of one other field must not end its gap.

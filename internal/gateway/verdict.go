@@ -228,7 +228,8 @@ func (e *engine) adoptVerdicts(adopted *summaryBuilder) {
 	if len(e.store.Lanes) > 0 && adopted.recordingSince != 0 {
 		days := e.selectLaneDays(e.getDay(adopted.recordingSince), e.getDay(adopted.releasedThrough))
 		days.removeAll(slices.Concat(adopted.gaps[wire.Gap_MISSING_LANE], adopted.gaps[wire.Gap_CLEARED]))
-		judged = judgedTime{days, adopted.releasedThrough, adopted.gaps[wire.Gap_REJECTED_TRANSACTIONS]}
+		through := min(adopted.releasedThrough, e.clock.now.Unix()) // A writer with a fast clock has judged no later line.
+		judged = judgedTime{days, through, adopted.gaps[wire.Gap_REJECTED_TRANSACTIONS]}
 	}
 	e.state.Lanes.Judged = judged
 	for index := range e.rejected.Entries { // See wasVoidApplied.

@@ -300,7 +300,10 @@ type Summary struct {
 	ClosedDay int32 `protobuf:"varint,29,opt,name=closed_day,json=closedDay,proto3" json:"closed_day,omitempty"`
 	// The gaps and caveats reflect each edit of the store's lanes that has changed a catalog of a lower revision. If it is
 	// 0, chain_revision counts. Only the writer's successor reads it.
-	LaneRevision  uint64 `protobuf:"varint,30,opt,name=lane_revision,json=laneRevision,proto3" json:"lane_revision,omitempty"`
+	LaneRevision uint64 `protobuf:"varint,30,opt,name=lane_revision,json=laneRevision,proto3" json:"lane_revision,omitempty"`
+	// Set if released_through was ahead of the clock of the aggregator that got this version, so that it orders nothing.
+	// Like epoch, it is no part of a version's content.
+	IsClockAhead  bool `protobuf:"varint,31,opt,name=is_clock_ahead,json=isClockAhead,proto3" json:"is_clock_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +504,13 @@ func (x *Summary) GetLaneRevision() uint64 {
 		return x.LaneRevision
 	}
 	return 0
+}
+
+func (x *Summary) GetIsClockAhead() bool {
+	if x != nil {
+		return x.IsClockAhead
+	}
+	return false
 }
 
 // Caveat names the business dates on which the cells of a product do not bound the finer figures. It has no amount.
@@ -1198,7 +1208,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\x83\b\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xa9\b\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1226,7 +1236,8 @@ const file_state_proto_rawDesc = "" +
 	"\x11longer_window_end\x18\x1c \x01(\x03R\x0flongerWindowEnd\x12\x1d\n" +
 	"\n" +
 	"closed_day\x18\x1d \x01(\x05R\tclosedDay\x12#\n" +
-	"\rlane_revision\x18\x1e \x01(\x04R\flaneRevision\"\xfc\x03\n" +
+	"\rlane_revision\x18\x1e \x01(\x04R\flaneRevision\x12$\n" +
+	"\x0eis_clock_ahead\x18\x1f \x01(\bR\fisClockAhead\"\xfc\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +

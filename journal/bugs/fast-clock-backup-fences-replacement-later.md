@@ -5,6 +5,7 @@ If the true time has passed that clock by then, the backup looks like the state 
 
 A backup that ends with a `wrong_clock` gap now orders nothing, so the histories decide. The gateway lists that gap once it is two hours ahead of an aggregator's clock that it had agreed with.
 
-Still open: a backup without that gap. A true successor that continued an earlier restore has the same epoch order, times and history, so no rule on today's summary tells them apart. A summary would need the aggregator's time of its ack.
+A gateway that was fast from its start lists no such gap, and a true successor has the same epoch order, times and history. So each push now says whether it is ahead of its aggregator's clock, and such a backup orders nothing either.
+Listing a gap instead was rejected: one slow aggregator would flag all its stores. If the aggregator had the same wrong clock, nothing shows it.
 
-Tests: `uplink.TestBackupWithAWrongClockGapDoesNotFenceTheReplacementLater`; for the open case, `uplink.TestBackupOfAnUnnoticedFastClockDoesNotFenceTheReplacementLater`.
+Tests: `uplink.TestBackupWithAWrongClockGapDoesNotFenceTheReplacementLater`, `uplink.TestBackupOfAnUnnoticedFastClockDoesNotFenceTheReplacementLater`.

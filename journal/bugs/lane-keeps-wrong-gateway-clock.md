@@ -6,6 +6,6 @@
 - **Fix.** A gateway's clock is `unverified` until an aggregator or an operator has agreed with it, and a lane takes it only within 10 minutes of its own. An unchecked lane that disagrees claims no new time. Claims end at the later of the trusted time and the aggregators', and are cut when that steps back. A gateway that has had no aggregator's time does not limit a confirmation by its own.
 - **Wrong guess.** I expected the lanes' right clock to end the rejections. The slow standby still rejected 28 replayed sales in its first seconds, and its successor inherited that gap.
 - **Considered and rejected.** Unchecking the lane at a disputed reply: its later lines would get the late confirmation of the process's first reply, which precedes them. Letting an unchecked lane take any unverified time: it would correct its losses and downtimes by a wrong clock, which cannot be undone.
-- **Still open.** After the failback from a slow standby, every sale counts, but its day is `posted_late`, and exact only together with the next. 0.5.0 does the same with a standby that is 20 hours slow. With 30 hours it ended exact, after the standby had rejected the sales. I did not trace the cause; the standby's released time steps back. `gateway.TestFailbackFromASlowStandbyPostsNothingLate` shows it.
+- **Second fix.** After the failback from a slow standby, that day was `posted_late`. The standby's sales were ahead of its clock, so it bounded them by the end of their day, and its successor had to book all later sales of that day without their shoppers. It now bounds them by the aggregator's time. The first guess, that its released time steps back, was wrong. `gateway.TestFailbackFromASlowStandbyPostsNothingLate` shows it.
 - **Cost.** A lane that starts with a wrong clock, under a gateway that has been offline since its own start, is missing until the store is online.
 - **Test.** `relay.TestNoClaimCoversARefusedOrLostLine`, `gateway.TestClockIsUnverifiedUntilAnAggregatorAgrees`, `gateway.TestClaimEndsAtTheTrustedTime`, `gateway.TestSlowUncheckedClockRejectsNoConfirmedSale`

@@ -11,7 +11,4 @@ An independent tester (a model) showed three wrong results of deciding such a di
 | An adoption under a dispute extends its gap when the clocks agree. | | A replay of those days |
 | A release ahead of the last agreed time is a gap at once, and an aggregator's agreement ends it. | Deferring the gap: a restart would forget the doubt. | The gateway's own status lists it while offline, and it stays after a restart. |
 
-Not covered:
-
-- With one reachable aggregator, a fast one still makes gaps of future days, and a slow one hides the end of a loss if the gateway restarts before the correction (`gateway.TestWrongClockOfTheOnlyAggregatorMisdatesNoLoss`).
-- A machine without a battery-backed clock that boots twice while offline. The correction is the sum of both downtimes, and is put on the second (`gateway.TestCorrectionOfTheBootTimeExtendsEachOfflineRestart`).
+Both disputes outlast a restart: see [the only aggregator](../bugs/only-aggregators-clock-misdates-a-loss.md) and [two offline boots](../bugs/second-offline-boot-hides-the-first-outage.md).

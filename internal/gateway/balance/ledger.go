@@ -209,6 +209,13 @@ func (l *Ledger) MarkUnproven(day cell.Day) {
 	}
 }
 
+// ForgetEmptyDays undoes MarkUnproven and FlagDay for the groups from first on that have no amount.
+func (l *Ledger) ForgetEmptyDays(first cell.Day) {
+	l.Groups, l.groupsByDay = slices.DeleteFunc(l.Groups, func(g *group) bool {
+		return g.Days[0] >= first && g.Balance == Amounts{} && g.Excess == Amounts{} && g.MinSaleCount == 0
+	}), nil
+}
+
 // FlagDay records that the cells of the group of day may be wrong.
 func (l *Ledger) FlagDay(day cell.Day) { l.ensureGroup(day).setFlag() }
 

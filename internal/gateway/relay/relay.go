@@ -27,8 +27,9 @@ import (
 )
 
 const (
-	// closeTimeout bounds a forwarded day close.
-	closeTimeout = 10 * time.Second
+	// flushTimeout bounds the delivery that precedes a forwarded day close, and closeTimeout all of it. A gateway waits up
+	// to 15 seconds for the outboxes to save a mismatch.
+	flushTimeout, closeTimeout = 10 * time.Second, 25 * time.Second
 	// timeoutPerLine extends the waits for the peer and the gateway, which need longer for a large batch.
 	timeoutPerLine = 100 * time.Microsecond
 )
@@ -218,14 +219,13 @@ func (r *Relay) CloseDay(ctx context.Context, path string, body []byte) (reply j
 	}
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
-	if err := r.sender.Flush(ctx); err != nil {
+	flushCtx, cancelFlush := context.WithTimeout(ctx, flushTimeout)
+	defer cancelFlush()
+	if err := r.sender.Flush(flushCtx); err != nil {
 		return nil, refusal.New(refusal.Unavailable, "%v", err)
 	}
 	for _, gateway := range r.sender.ListConnected() {
 		err = gateway.Call(ctx, http.MethodPost, path, body, &reply)
-		if err == nil { // The outbox saves a mismatch before the till hears of it. The close holds even if that fails.
-			_ = r.sender.Flush(ctx)
-		}
 		if err == nil || isRefusal(err) {
 			return reply, err
 		}

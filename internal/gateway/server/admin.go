@@ -54,7 +54,9 @@ func (s *server) postClose(writer http.ResponseWriter, request *http.Request) (a
 	if err := decodeOptionalJSON(writer, request, &totals); err != nil {
 		return nil, err
 	}
-	return s.Gateway.CloseDay(day, totals, s.buildCloseOptions(request))
+	sent := map[cell.Day]gateway.ControlTotals{day: totals}
+	results, err := s.closeDays(request.Context(), sent, s.buildCloseOptions(request))
+	return results[day], err
 }
 
 func (s *server) buildCloseOptions(request *http.Request) gateway.CloseOptions {
@@ -75,7 +77,7 @@ func (s *server) postCloses(writer http.ResponseWriter, request *http.Request) (
 	}
 	options := s.buildCloseOptions(request)
 	options.AssertedDays = body.Asserted
-	results, err := s.Gateway.CloseDays(body.Days, options)
+	results, err := s.closeDays(request.Context(), body.Days, options)
 	return map[string]any{"days": results}, err
 }
 
@@ -213,7 +215,15 @@ func (s *server) postRejected(writer http.ResponseWriter, request *http.Request)
 	if err := httpapi.DecodeJSON(writer, request, maxCommandBytes, &body); err != nil {
 		return nil, err
 	}
-	return buildVersionReply(s.Gateway.ReportRejections(body.Rejected))
+	version, err := s.Gateway.ReportRejections(body.Rejected)
+	if err != nil {
+		return nil, err
+	}
+	var days []cell.Day
+	for _, receipt := range body.Rejected {
+		days = append(days, receipt.Day)
+	}
+	return buildVersionReply(version, s.waitForGapCopies(request.Context(), days, version))
 }
 
 func (s *server) postUnverified(writer http.ResponseWriter, request *http.Request) (any, error) {

@@ -2,20 +2,15 @@ package server
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/lane"
 )
-
-// History waits markCopyTimeout for a copy of its days' mark. An idle outbox sends a heartbeat every 10 seconds.
-const markCopyTimeout, markPollInterval = 15 * time.Second, 100 * time.Millisecond
 
 func (s *server) postTransactions(writer http.ResponseWriter, request *http.Request) (any, error) {
 	query := request.URL.Query()
@@ -71,13 +66,11 @@ func saveBatch(
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, markCopyTimeout)
-	defer cancel()
-	report, err := ingest(lines)
-	for errors.Is(err, gateway.ErrMarkNotCopied) && ctx.Err() == nil {
-		time.Sleep(markPollInterval)
+	var report gateway.IngestReport
+	err = retryUntilCopied(ctx, func() (err error) {
 		report, err = ingest(lines)
-	}
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -83,11 +83,15 @@ func (p *Protocol) isOtherHistory(newest *wire.Summary) bool {
 // Within one hour, or if the backup's writer had a fast clock, the order is unknown, so the histories decide.
 func (p *Protocol) isSupersededBy(backup *wire.Summary) bool {
 	isFromFastClock := p.centralTime != 0 && backup.GetReleasedThrough() > max(p.centralTime, p.heldThrough) ||
-		endsWithWrongClock(backup)
+		backup.GetIsClockAhead() && backup.ReleasedThrough > p.heldThrough || endsWithWrongClock(backup)
 	if p.heldThrough == backup.GetReleasedThrough() || isFromFastClock {
 		return !p.isOtherHistory(backup)
 	}
 	return p.heldThrough < backup.GetReleasedThrough()
+}
+
+func (p *Protocol) isAheadOfCentralTime(summary *wire.Summary) bool {
+	return p.centralTime != 0 && summary.ReleasedThrough > p.centralTime+int64(maxOffsetDifference.Seconds())
 }
 
 // endsWithWrongClock reports whether the writer of summary had found its own clock ahead at its last release.

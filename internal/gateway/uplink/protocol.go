@@ -162,6 +162,7 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 			return p.PollRequest()
 		}
 		delta.Store, delta.Summary.Epoch, delta.Summary.Writer = p.store, p.epoch, p.claimant
+		delta.Summary.IsClockAhead = p.isAheadOfCentralTime(delta.Summary)
 		p.sent, p.sentThrough, p.manifest = crdt.GetHead(delta.Summary), delta.Summary.ReleasedThrough, nil
 		p.exposed = delta.Summary
 		p.base.recordPush(delta.Summary)
