@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -86,6 +87,19 @@ func TestTillsVoidOfAnUnmarkedImportFlagsItsDay(t *testing.T) {
 		if s.isFlagged(1) != c.isFlagged {
 			t.Errorf("isFlagged(1) is %t, expected that of %+v", !c.isFlagged, c)
 		}
+	}
+}
+
+// Under receipt_scope: store, the derived id is the receipt number, which can have letters.
+func TestTillsVoidOfAnUnmarkedImportWithLettersFlagsItsDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is exact without the void`) {
+		return
+	}
+	s := newUpgradedStore(t, 2*oneDay, newReceipts("R%.0s%d"))
+	s.sendForCodes(false, newVoid("void", "T0010", 2*oneDay+8*time.Hour))
+	s.settle()
+	if !s.isFlagged(1) {
+		t.Error("day 1 is exact without the void")
 	}
 }
 
@@ -180,25 +194,46 @@ func TestWatchedCopiesOfATillsSalesFlagTheirDayUntilTotalsAgree(t *testing.T) {
 	}
 }
 
-// A store with five prices has many pairs of sales with one second and amount.
+// newBusyStore has 1,000 anonymous sales of a till and 1,000 of a watcher on day 1. With five prices, many have the
+// second and amount of another. copyCount of the watcher's are also the till's.
+func newBusyStore(t *testing.T, seed uint64, copyCount int) *testStore {
+	s, random := newTestStore(t), rand.New(rand.NewPCG(seed, 0))
+	s.tradeOnDay(0)
+	s.advanceTo(oneDay + 9*time.Hour)
+	var sales []simulate.Transaction
+	for _, origin := range []originSet{originTill, originWatcher} {
+		sales = sales[:min(len(sales), copyCount)]
+		for index := range sales {
+			sales[index].ID += "-copy"
+		}
+		for len(sales) < 1000 {
+			instant := oneDay + time.Duration(random.IntN(8*3600))*time.Second
+			if origin == originWatcher && seed%2 == 0 {
+				instant = instant.Truncate(time.Minute)
+			}
+			sale := newSale(fmt.Sprint(origin, "-", len(sales)), instant, 100*(1+random.Int64N(5)))
+			sale.Shopper = ""
+			sales = append(sales, sale)
+		}
+		s.sendFrom(origin, sales...)
+	}
+	s.advanceTo(2*oneDay + 8*time.Hour)
+	return s
+}
+
 func TestBusyLanesOfTwoOriginsAreNoCopies(t *testing.T) {
 	for seed := range uint64(10) {
-		s, random := newTestStore(t), rand.New(rand.NewPCG(seed, 0))
-		s.tradeOnDay(0)
-		s.advanceTo(oneDay + 9*time.Hour)
-		for _, origin := range []originSet{originTill, originWatcher} {
-			var sales []simulate.Transaction
-			for number := range 1000 {
-				instant := oneDay + time.Duration(random.IntN(8*3600))*time.Second
-				if origin == originWatcher && seed%2 == 0 {
-					instant = instant.Truncate(time.Minute)
-				}
-				sales = append(sales, newSale(fmt.Sprint(origin, "-", number), instant, 100*(1+random.Int64N(5))))
-				sales[number].Shopper = ""
-			}
-			s.sendFrom(origin, sales...)
-		}
-		s.advanceTo(2*oneDay + 8*time.Hour)
-		s.requireFlaggedDays(1)
+		newBusyStore(t, seed, 0).requireFlaggedDays(1)
 	}
+}
+
+func TestManyWatchedCopiesInABusyStoreFlagTheirDay(t *testing.T) {
+	newBusyStore(t, 1, 30).requireFlaggedDays(1, 1)
+}
+
+func TestFewWatchedCopiesInABusyStoreFlagTheirDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[\] are unverified, expected \[1\]`) {
+		return
+	}
+	newBusyStore(t, 1, 2).requireFlaggedDays(1, 1)
 }

@@ -11,3 +11,5 @@
 **Wrong guess.** The first seeded test passed for these two sources whatever the code did, because all its days preceded the gateway's start and were flagged. Its check that a history without an overlap ends exact showed that.
 
 **Tests.** `gateway.TestWatchedCopiesOfATillsSalesFlagTheirDayUntilTotalsAgree`, `gateway.TestBusyLanesOfTwoOriginsAreNoCopies`, `gateway.TestTillsVoidOfAWatchedSaleIsAGap`, `importer.TestReceiptFromTwoSourcesCountsOnceOrIsFlagged`.
+
+**Open.** A few anonymous copies hide among the chance pairs of a busy store: of 1,000 receipts with five prices, 30 copies are noticed and 2 are not. Two lanes that sell the same in one second give the same lines, and flagging each such pair would flag every day of that store. `gateway.TestFewWatchedCopiesInABusyStoreFlagTheirDay` is marked.
