@@ -5,4 +5,5 @@
 - **Cause.** A disk counted as failing until the next successful write, and a node without shards writes nothing.
 - **Fix.** On such a node, a failure counts for one minute. Other targets are preferred meanwhile.
 - **Rejected.** A test write of the unchanged replica state needs no space, so it would pass at once, and the planner would choose a broken spare again and again beside an intact one.
-- **Tests.** `replica.TestFailedWriteExpiresOnlyOnANodeWithoutShards` and `simulation.TestRepairEndsDespiteAFaultAtEachStep`.
+- **A related fault.** The [list of empty stores](../decisions/majority-loss.md) added a small save after each cancelled move. Its success hid the failure, and a spare that could write only small files was chosen for ever. A save now ends only the failure of a save.
+- **Tests.** `replica.TestSaveEndsOnlyTheFailureOfASave`, `replica.TestFailedWriteExpiresOnlyOnANodeWithoutShards` and `simulation.TestRepairEndsDespiteAFaultAtEachStep`.

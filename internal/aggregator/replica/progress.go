@@ -22,6 +22,8 @@ type diskHealth struct {
 	writeDeadline      time.Duration
 	hasLastWriteFailed bool
 	lastWriteAt        time.Duration
+	// isFailureOfSave means that the failed write was a Disk.SaveState.
+	isFailureOfSave bool
 }
 
 // startWrite reserves the one write of s.
@@ -37,8 +39,18 @@ func (n *Node) startWrite(s *store) {
 // a retry is rejected as stale when that sync saves its first attempt.
 func (n *Node) recordWriteResult(err error) {
 	n.hasLastWriteFailed, n.lastWriteAt = isDiskFailure(err), n.GetTime()
+	n.isFailureOfSave = false
 	if n.hasLastWriteFailed {
 		n.counters.DiskFailures++
+	}
+}
+
+// recordSaveResult keeps the failure of a store's write: the replica state is small, and may need no space at all.
+func (n *Node) recordSaveResult(err error) {
+	isSaveAffected := !n.hasLastWriteFailed || n.isFailureOfSave
+	if isSaveAffected || err != nil {
+		n.recordWriteResult(err)
+		n.isFailureOfSave = isSaveAffected
 	}
 }
 

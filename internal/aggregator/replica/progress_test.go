@@ -158,3 +158,17 @@ func TestFailedWriteExpiresOnlyOnANodeWithoutShards(t *testing.T) {
 		s.now += idleFailureLifetime
 	}
 }
+
+func TestSaveEndsOnlyTheFailureOfASave(t *testing.T) {
+	for _, hasStoreWriteFailed := range []bool{false, true} {
+		n := newStalledNode(1, "b", "c").node
+		if hasStoreWriteFailed {
+			n.recordWriteResult(syscall.EFBIG)
+		}
+		n.finishSave(false, syscall.ENOSPC)
+		n.finishSave(false, nil)
+		if n.IsDiskFailing() != hasStoreWriteFailed {
+			t.Errorf("expected IsDiskFailing to be %t", hasStoreWriteFailed)
+		}
+	}
+}

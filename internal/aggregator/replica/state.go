@@ -128,7 +128,7 @@ func (n *Node) saveState() {
 // still on the disk, and that a conflict is not.
 func (n *Node) finishSave(hasChanges bool, err error) {
 	n.state.isSaving = false
-	n.recordWriteResult(err)
+	n.recordSaveResult(err)
 	if err != nil {
 		n.state.isDirty, n.state.retryAt = n.state.isDirty || hasChanges, n.GetTime()+maintenanceInterval
 	} else {
