@@ -54,8 +54,8 @@ type peerLink struct {
 	peerHealth
 	// mismatchHandledAt is the Unix time in milliseconds of the last reaction to the peer's having another catalog.
 	mismatchHandledAt atomic.Int64
-	// hasRegister is false unless the peer's last message had a protocol version above 1.
-	hasRegister atomic.Bool
+	// isSupported is false unless the peer's last message had at least wire.MinPeerVersion.
+	isSupported atomic.Bool
 	// serials has those of the peer's certificates that a handshake has accepted. serialsMutex also covers the check.
 	serials      map[string]bool
 	serialsMutex sync.Mutex
@@ -135,7 +135,7 @@ func (n *Node) openPeerLink(peer chain.Aggregator) (link *peerLink, err error) {
 
 // computeQuorumDigest hashes only what defines the quorums, so that other edits leave them intact. It adds the
 // generation, because a merged fork is an ancestor whose codes may mean something else. For an unsigned catalog it
-// hashes everything, as a peer of protocol version 1 does.
+// hashes everything, since no header tells two forks apart.
 func (v *activeCatalog) computeQuorumDigest() (err error) {
 	if v.snapshot == nil {
 		v.encodedUnsigned, err = chain.EncodeCatalog(v.catalog)

@@ -17,10 +17,14 @@ const (
 	maxLiveCatalogBytes = 12 << 10
 )
 
-func (n *Node) handlePeerMessage(peerID string, message *wire.PeerMessage) {
-	active := n.active.Load()
+// handlePeerMessage returns an error only if the sender's protocol version is unsupported.
+func (n *Node) handlePeerMessage(peerID string, message *wire.PeerMessage) error {
+	active, isSupported := n.active.Load(), message.ProtocolVersion >= wire.MinPeerVersion
 	if link := active.links[peerID]; link != nil {
-		link.hasRegister.Store(message.ProtocolVersion > 0)
+		link.isSupported.Store(isSupported)
+	}
+	if !isSupported {
+		return n.refusePeer(peerID)
 	}
 	if message.GetStatus().GetProbeId() != 0 {
 		n.register.HandleContact(peerID)
@@ -32,12 +36,13 @@ func (n *Node) handlePeerMessage(peerID string, message *wire.PeerMessage) {
 		n.receiveUnsignedCatalog(peerID, message)
 	case active.snapshot == nil && message.CatalogDigest != active.digest && !active.lacksCatalogOf(message):
 		n.handleUnsignedMismatch(active, peerID, message.ChainRevision)
-	case message.GetRepair() != nil || message.GetForward() != nil:
+	case message.GetRepair() != nil:
 		// These can be large, and are not limited by the sender's window, so they must not pile up in the queue.
 		n.updateCore(func() { n.deliverToCore(peerID, message) })
 	default:
 		n.queueUpdate(func() { n.deliverToCore(peerID, message) })
 	}
+	return nil
 }
 
 // deliverToCore runs under Node.mutex. It drops a message from a fork, whose codes may mean something else. An unknown
@@ -60,10 +65,9 @@ func (v *activeCatalog) lacksCatalogOf(message *wire.PeerMessage) bool {
 	return message.HeaderDigest != 0 && !v.knownHeaders[message.HeaderDigest]
 }
 
-// sendRegisterMessage spares a peer of protocol version 1, which would take the message for a restart.
 func (n *Node) sendRegisterMessage(peerID string, message *wire.PeerMessage) {
 	active := n.active.Load()
-	if link := active.links[peerID]; link != nil && (active.snapshot != nil || link.hasRegister.Load()) {
+	if link := active.links[peerID]; link != nil && active.isSupportedPeer(link) {
 		active.sendCatalogMessage(link, message)
 	}
 }
@@ -89,8 +93,8 @@ func (n *Node) handleCatalogRequest(peerID string) {
 	}
 }
 
-// The remaining functions spread an unsigned catalog, as protocol version 1 does. A chain has one until its first edit
-// after the upgrade.
+// The remaining functions spread an unsigned catalog. A chain from 0.4.0 or earlier has one until a later release edits
+// it.
 
 func (n *Node) receiveUnsignedCatalog(peerID string, message *wire.PeerMessage) {
 	// Every peer sends its copy. Decoding them all would delay the installation, and with it this node's quorums.

@@ -206,7 +206,7 @@ func (x *RepairReport) GetExclusions() []*Exclusion {
 type Payload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	// Those of the sender of a sub-query, as in PeerMessage.
+	// Those of the sender of a sub-query, as in PeerMessage. A sub-query without chain_revision is refused.
 	ChainRevision uint64 `protobuf:"varint,2,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
 	HeaderDigest  uint64 `protobuf:"fixed64,3,opt,name=header_digest,json=headerDigest,proto3" json:"header_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -277,7 +277,6 @@ type PeerMessage struct {
 	//
 	//	*PeerMessage_Probe
 	//	*PeerMessage_Status
-	//	*PeerMessage_Forward
 	//	*PeerMessage_Fetch
 	//	*PeerMessage_Repair
 	//	*PeerMessage_Catalog
@@ -286,9 +285,7 @@ type PeerMessage struct {
 	Body isPeerMessage_Body `protobuf_oneof:"body"`
 	// Gateways' deltas, which may not be durable anywhere yet. They are processed before body.
 	Forwards []*Delta `protobuf:"bytes,14,rep,name=forwards,proto3" json:"forwards,omitempty"`
-	// Always true, for a receiver of protocol version 1.
-	AcceptsForwards bool `protobuf:"varint,15,opt,name=accepts_forwards,json=acceptsForwards,proto3" json:"accepts_forwards,omitempty"`
-	// Absent from version 1.
+	// A message without it is refused.
 	ProtocolVersion uint32 `protobuf:"varint,13,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -377,15 +374,6 @@ func (x *PeerMessage) GetStatus() *Status {
 	return nil
 }
 
-func (x *PeerMessage) GetForward() *Delta {
-	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_Forward); ok {
-			return x.Forward
-		}
-	}
-	return nil
-}
-
 func (x *PeerMessage) GetFetch() *Fetch {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_Fetch); ok {
@@ -438,13 +426,6 @@ func (x *PeerMessage) GetForwards() []*Delta {
 	return nil
 }
 
-func (x *PeerMessage) GetAcceptsForwards() bool {
-	if x != nil {
-		return x.AcceptsForwards
-	}
-	return false
-}
-
 func (x *PeerMessage) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
@@ -462,11 +443,6 @@ type PeerMessage_Probe struct {
 
 type PeerMessage_Status struct {
 	Status *Status `protobuf:"bytes,5,opt,name=status,proto3,oneof"`
-}
-
-type PeerMessage_Forward struct {
-	// One element of forwards. Only protocol version 1 sends it, until it has seen accepts_forwards.
-	Forward *Delta `protobuf:"bytes,6,opt,name=forward,proto3,oneof"`
 }
 
 type PeerMessage_Fetch struct {
@@ -495,8 +471,6 @@ type PeerMessage_RegisterReport struct {
 func (*PeerMessage_Probe) isPeerMessage_Body() {}
 
 func (*PeerMessage_Status) isPeerMessage_Body() {}
-
-func (*PeerMessage_Forward) isPeerMessage_Body() {}
 
 func (*PeerMessage_Fetch) isPeerMessage_Body() {}
 
@@ -1400,15 +1374,14 @@ const file_peer_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12#\n" +
-	"\rheader_digest\x18\x03 \x01(\x06R\fheaderDigest\"\xa9\x05\n" +
+	"\rheader_digest\x18\x03 \x01(\x06R\fheaderDigest\"\xda\x04\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12%\n" +
 	"\x0ecatalog_digest\x18\x03 \x01(\x06R\rcatalogDigest\x12#\n" +
 	"\rheader_digest\x18\f \x01(\x06R\fheaderDigest\x12*\n" +
 	"\x05probe\x18\x04 \x01(\v2\x12.storesum.v1.ProbeH\x00R\x05probe\x12-\n" +
-	"\x06status\x18\x05 \x01(\v2\x13.storesum.v1.StatusH\x00R\x06status\x12.\n" +
-	"\aforward\x18\x06 \x01(\v2\x12.storesum.v1.DeltaH\x00R\aforward\x12*\n" +
+	"\x06status\x18\x05 \x01(\v2\x13.storesum.v1.StatusH\x00R\x06status\x12*\n" +
 	"\x05fetch\x18\a \x01(\v2\x12.storesum.v1.FetchH\x00R\x05fetch\x12,\n" +
 	"\x06repair\x18\b \x01(\v2\x12.storesum.v1.DeltaH\x00R\x06repair\x12\x1a\n" +
 	"\acatalog\x18\n" +
@@ -1416,10 +1389,9 @@ const file_peer_proto_rawDesc = "" +
 	"\bregister\x18\v \x01(\fH\x00R\bregister\x12F\n" +
 	"\x0fregister_report\x18\x12 \x01(\v2\x1b.storesum.v1.RegisterReportH\x00R\x0eregisterReport\x12.\n" +
 	"\bforwards\x18\x0e \x03(\v2\x12.storesum.v1.DeltaR\bforwards\x12)\n" +
-	"\x10accepts_forwards\x18\x0f \x01(\bR\x0facceptsForwards\x12)\n" +
 	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersionB\x06\n" +
-	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xb0\a\n" +
+	"\x04bodyJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xb0\a\n" +
 	"\x0eRegisterReport\x12:\n" +
 	"\x06record\x18\x01 \x01(\v2\".storesum.v1.RegisterReport.RecordR\x06record\x12'\n" +
 	"\x0fpromised_number\x18\x02 \x01(\x04R\x0epromisedNumber\x12\x1f\n" +
@@ -1573,40 +1545,39 @@ var file_peer_proto_depIdxs = []int32{
 	10, // 1: storesum.v1.RepairReport.exclusions:type_name -> storesum.v1.Exclusion
 	6,  // 2: storesum.v1.PeerMessage.probe:type_name -> storesum.v1.Probe
 	7,  // 3: storesum.v1.PeerMessage.status:type_name -> storesum.v1.Status
-	17, // 4: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
-	12, // 5: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
-	17, // 6: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
-	5,  // 7: storesum.v1.PeerMessage.register_report:type_name -> storesum.v1.RegisterReport
-	17, // 8: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
-	14, // 9: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
-	14, // 10: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
-	11, // 11: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
-	9,  // 12: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
-	8,  // 13: storesum.v1.Status.former_stores:type_name -> storesum.v1.FormerStores
-	11, // 14: storesum.v1.FormerStores.entries:type_name -> storesum.v1.Entry
-	10, // 15: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
-	15, // 16: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
-	16, // 17: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
-	0,  // 18: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
-	18, // 19: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
-	19, // 20: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
-	4,  // 21: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
-	20, // 22: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
-	3,  // 23: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
-	21, // 24: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
-	1,  // 25: storesum.v1.Peer.CallRepair:input_type -> storesum.v1.RepairRequest
-	22, // 26: storesum.v1.Peer.ExchangeUserData:input_type -> storesum.v1.UserData
-	3,  // 27: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
-	23, // 28: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
-	3,  // 29: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
-	24, // 30: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
-	2,  // 31: storesum.v1.Peer.CallRepair:output_type -> storesum.v1.RepairReport
-	22, // 32: storesum.v1.Peer.ExchangeUserData:output_type -> storesum.v1.UserData
-	27, // [27:33] is the sub-list for method output_type
-	21, // [21:27] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 4: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
+	17, // 5: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
+	5,  // 6: storesum.v1.PeerMessage.register_report:type_name -> storesum.v1.RegisterReport
+	17, // 7: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
+	14, // 8: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
+	14, // 9: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
+	11, // 10: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
+	9,  // 11: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
+	8,  // 12: storesum.v1.Status.former_stores:type_name -> storesum.v1.FormerStores
+	11, // 13: storesum.v1.FormerStores.entries:type_name -> storesum.v1.Entry
+	10, // 14: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
+	15, // 15: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
+	16, // 16: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
+	0,  // 17: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
+	18, // 18: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
+	19, // 19: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
+	4,  // 20: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
+	20, // 21: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
+	3,  // 22: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
+	21, // 23: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
+	1,  // 24: storesum.v1.Peer.CallRepair:input_type -> storesum.v1.RepairRequest
+	22, // 25: storesum.v1.Peer.ExchangeUserData:input_type -> storesum.v1.UserData
+	3,  // 26: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
+	23, // 27: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
+	3,  // 28: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
+	24, // 29: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
+	2,  // 30: storesum.v1.Peer.CallRepair:output_type -> storesum.v1.RepairReport
+	22, // 31: storesum.v1.Peer.ExchangeUserData:output_type -> storesum.v1.UserData
+	26, // [26:32] is the sub-list for method output_type
+	20, // [20:26] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1620,7 +1591,6 @@ func file_peer_proto_init() {
 	file_peer_proto_msgTypes[3].OneofWrappers = []any{
 		(*PeerMessage_Probe)(nil),
 		(*PeerMessage_Status)(nil),
-		(*PeerMessage_Forward)(nil),
 		(*PeerMessage_Fetch)(nil),
 		(*PeerMessage_Repair)(nil),
 		(*PeerMessage_Catalog)(nil),

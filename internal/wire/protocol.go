@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -30,8 +29,8 @@ func (f *Fragment) IsLast() bool { return f.Offset+uint64(len(f.Data)) == f.Size
 
 // ListDeltas returns every delta that the message carries. The caller must not modify the result.
 func (m *PeerMessage) ListDeltas() []*Delta {
-	if single := cmp.Or(m.GetForward(), m.GetRepair()); single != nil {
-		return append(slices.Clip(m.Forwards), single)
+	if repair := m.GetRepair(); repair != nil {
+		return append(slices.Clip(m.Forwards), repair)
 	}
 	return m.GetForwards()
 }

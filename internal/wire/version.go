@@ -2,13 +2,15 @@ package wire
 
 import "fmt"
 
-// A release runs beside the previous one, and beside no older one. See docs/internals/formats/sync.md.
+// See docs/internals/formats/sync.md.
 const (
 	// ProtocolVersion names the meaning of all messages between nodes. It rises with any change that a receiver must not
 	// ignore.
 	ProtocolVersion = 2
-	// MinProtocolVersion is the oldest version that an aggregator accepts from a gateway or a peer.
-	MinProtocolVersion = ProtocolVersion - 1
+	// MinGatewayVersion is the oldest version that an aggregator accepts from a gateway.
+	MinGatewayVersion = 1
+	// MinPeerVersion is the oldest version that an aggregator accepts from another one.
+	MinPeerVersion = 2
 )
 
 // resolveVersion recognizes version 1, which has no protocol_version field, by a field that older senders lack.

@@ -18,8 +18,8 @@ func TestSenderVersionIsStatedOrRecognized(t *testing.T) {
 }
 
 func TestCheckVersionRefusesOnlyOlderSenders(t *testing.T) {
-	for _, version := range []uint32{MinProtocolVersion, ProtocolVersion, ProtocolVersion + 1} {
-		if err := CheckVersion("aggregator a", version, MinProtocolVersion); err != nil {
+	for _, version := range []uint32{MinGatewayVersion, ProtocolVersion, ProtocolVersion + 1} {
+		if err := CheckVersion("aggregator a", version, MinGatewayVersion); err != nil {
 			t.Error(err)
 		}
 	}

@@ -6,6 +6,8 @@
 
 **Cause.** A peer prunes its rows before it sends them, and 0.4.0 ranks by narrower bounds. The sub-query's version did not change with the bounds.
 
-**Fix.** None yet. No code is added for releases before 0.5.0; refusing such peers as a whole will end it. A change of a column's values needs a new sub-query version for the same reason.
+**Fix.** Aggregators of 0.4.0 are [refused](../decisions/refused-fourth-release.md), in both directions. The upgrade goes through 0.5.0, or stops all aggregators.
 
-**Tests.** `upgrade.TestTopRowsByABoundAreRightBesideTheFourthRelease`, marked as expected to fail.
+**What would not have worked.** Refusing only the peer stream leaves the bug wherever each release has a whole replica set, since a sub-query is a separate call. A new `pairing_version` would also refuse 0.5.0, which sends and requires the same value as 0.4.0.
+
+**Tests.** `upgrade.TestTopRowsByABoundAreRightBesideTheFourthRelease` has one replica for each shard, requires 503 from the nodes of both releases, and then the right rows after the upgrade.

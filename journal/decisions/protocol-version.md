@@ -24,4 +24,4 @@ I first used `accepts_forwards` for that; the test with real binaries showed tha
 - **Deleted.** The gateway's gRPC stream, the test of which comparisons depend on the pairing rules, tables without excluded sales, and the fallbacks in `fleet` and the dashboard.
 
 **Tests.** `wire.TestSenderVersionIsStatedOrRecognized`, `cases.TestGatewayWithoutAMemberDigestIsRefused`, `cases.TestGatewayWaitsForTheUpgradeOfItsAggregators`,
-`cases.TestComparisonIsTheSameBesideTheSecondRelease`, `query.TestBoundsContainNegativeSalesThatAnEarlierAggregatorSummed`.
+`cases.TestComparisonIsTheSameBesideTheSecondRelease`. Peers of version 1 are [now refused](refused-fourth-release.md).

@@ -151,9 +151,11 @@ func TestCategoryBoundsHoldTheTills(t *testing.T) {
 	f := startChain(t, buildRelease(t, clustertest.FourthCommit), 3, simulate.NewChain(options))
 	current, dayCount := f.stores[:*boundsStoreCount], cell.Day(*boundsDayCount)
 	requireNoError(t, f.runSteps(stepsPerDay))
+	f.stopAggregators()
 	for _, aggregator := range f.Aggregators {
-		f.upgradeNode(aggregator.Node)
+		aggregator.Binary = clustertest.GetBinary(t)
 	}
+	requireNoError(t, f.StartAggregators(f.ctx))
 	for _, s := range current {
 		f.upgradeNode(s.Node) // Its day is half folded.
 	}

@@ -20,7 +20,8 @@ func TestPreviousReleaseRunsWithCurrentNodes(t *testing.T) {
 	testRollingUpgrades(t, clustertest.PreviousCommit)
 }
 
-func TestFourthReleaseRunsWithCurrentNodes(t *testing.T) {
+// Its aggregators are upgraded through the previous release, under an unsigned catalog. Its gateways are not.
+func TestFourthReleaseIsUpgradedThroughThePreviousOne(t *testing.T) {
 	testRollingUpgrades(t, clustertest.FourthCommit)
 }
 
@@ -31,17 +32,26 @@ func testRollingUpgrades(t *testing.T, commit string) {
 	for _, aggregatorCount := range []int{3, 4, 6} {
 		t.Run(fmt.Sprint(aggregatorCount, " aggregators"), func(t *testing.T) {
 			t.Parallel()
-			runRollingUpgrade(startFixture(t, previous, aggregatorCount))
+			runRollingUpgrade(startFixture(t, previous, aggregatorCount), buildRelease(t, clustertest.PreviousCommit).binary)
 		})
 	}
 }
 
-func runRollingUpgrade(f *fixture) {
+func runRollingUpgrade(f *fixture, previousBinary string) {
 	reconnectsOld, upgradedOffline, upgradedLast := f.stores[1], f.stores[2], f.stores[3]
 	f.tradeAndCompare(4 * stepsPerDay)
 	reconnectsOld.setOffline(true)
 	upgradedOffline.setOffline(true)
 	f.tradeAndCompare(stepsPerDay)
+
+	for _, aggregator := range f.Aggregators {
+		if aggregator.Binary != previousBinary {
+			requireNoError(f.t, aggregator.Stop())
+			aggregator.Binary = previousBinary
+			requireNoError(f.t, aggregator.Restart(f.ctx))
+			requireNoError(f.t, aggregator.WaitUntilReady(f.ctx))
+		}
+	}
 
 	binary := clustertest.GetBinary(f.t)
 	callsOtherRelease := map[string]bool{} // By the coordinator's binary.
@@ -58,11 +68,9 @@ func runRollingUpgrade(f *fixture) {
 		f.requireAgreement()
 		f.requireEqualReportsOnAllAggregators()
 		f.recordForcedSubqueries(callsOtherRelease)
-		if f.previous.hasChangeFeed {
-			f.requireSharedCursor()
-		}
+		f.requireSharedCursor()
 	}
-	if len(f.Aggregators) == 6 && (!callsOtherRelease[binary] || !callsOtherRelease[f.previous.binary]) {
+	if len(f.Aggregators) == 6 && (!callsOtherRelease[binary] || !callsOtherRelease[previousBinary]) {
 		f.t.Errorf("expected forced sub-queries in both directions, got them from %v", callsOtherRelease)
 	}
 	reconnectsOld.setOffline(false)

@@ -15,7 +15,6 @@ type release struct {
 	isFirst bool
 	// hasNegativeLimits means that its bounds allow for coupons, as the current ones do.
 	hasNegativeLimits bool
-	hasChangeFeed     bool
 	// lacksLocalTokens means that its settle does not look for a gateway's own admin token.
 	lacksLocalTokens bool
 }
@@ -29,7 +28,6 @@ func buildRelease(t *testing.T, commit string) release {
 	return release{
 		binary: filepath.Join(directory, "storesum"), clientBinary: filepath.Join(directory, "oldclient"),
 		hasNegativeLimits: commit == clustertest.PreviousCommit,
-		hasChangeFeed:     commit == clustertest.PreviousCommit,
 		lacksLocalTokens:  commit == clustertest.SecondCommit || commit == clustertest.ThirdCommit,
 	}
 }

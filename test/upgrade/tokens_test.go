@@ -24,7 +24,12 @@ func TestPreviousReleaseNeverAcceptsALimitedToken(t *testing.T) {
 		if token, err := addToken("--store", f.Chain.Stores[0].ID); err == nil || token != "" {
 			t.Fatalf("add-token gives %q and error %v before the upgrade of %s", token, err, aggregator.ID)
 		}
-		f.upgradeNode(aggregator.Node)
+		requireNoError(t, aggregator.Stop())
+		aggregator.Binary = clustertest.GetBinary(t)
+		requireNoError(t, aggregator.Start()) // It is not ready while it has only such peers.
+	}
+	for _, aggregator := range f.Aggregators {
+		requireNoError(t, aggregator.WaitUntilReady(f.ctx))
 	}
 	token, err := addToken("--expires", "1h")
 	requireNoError(t, err)

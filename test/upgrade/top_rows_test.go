@@ -1,27 +1,30 @@
 package upgrade
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/chainfile"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
-// startFoldingStores starts 12 stores under binary, on two disjoint sets of replicas. A later store sells a little more
+// startFoldingStores starts 12 stores under binary, with one replica for each shard. A later store sells a little more
 // milk on 2026-06-01, and has far more folded sales.
 func startFoldingStores(t *testing.T, binary string) *localcluster.Cluster {
 	const slowCategoryCount = 10
 	file := &chainfile.File{
 		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "food"}},
-		Categories: []chainfile.FileCategory{{ID: "milk", Department: "food"}},
+		Categories: []chainfile.FileCategory{{ID: "milk", Department: "food"}}, ReplicationFactor: 1,
 	}
 	for index := range slowCategoryCount {
 		file.Categories = append(file.Categories, chainfile.FileCategory{ID: fmt.Sprint("slow", index), Department: "food"})
@@ -31,7 +34,7 @@ func startFoldingStores(t *testing.T, binary string) *localcluster.Cluster {
 		file.Stores = append(file.Stores, store)
 	}
 	saleTime := time.Date(2026, time.June, 1, 10, 10, 0, 0, time.UTC)
-	options := localcluster.Options{Binary: binary, Chain: file, AggregatorCount: 6, ManualClock: saleTime}
+	options := localcluster.Options{Binary: binary, Chain: file, AggregatorCount: 3, ManualClock: saleTime}
 	cluster := clustertest.Start(t, options)
 	for storeIndex, gateway := range cluster.Gateways {
 		var sales []client.Transaction
@@ -52,34 +55,67 @@ func startFoldingStores(t *testing.T, binary string) *localcluster.Cluster {
 	return cluster
 }
 
-// A peer of the fourth release prunes its rows by narrower bounds than the coordinator's. A refusal is correct too.
-func TestTopRowsByABoundAreRightBesideTheFourthRelease(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the top rows are \[.*\], expected`) {
-		return
-	}
-	cluster := startFoldingStores(t, buildRelease(t, clustertest.FourthCommit).binary)
-	upgraded := cluster.Aggregators[0]
-	requireNoError(t, upgraded.Stop())
-	upgraded.Binary = clustertest.GetBinary(t)
-	requireNoError(t, upgraded.Restart(t.Context()))
-	requireNoError(t, upgraded.WaitUntilReady(t.Context()))
-	endpoint := client.NewEndpoint(upgraded.HTTPAddress, cluster.AnalystToken)
+// listTopStores returns the stores by descending lower bound of their milk sales.
+func listTopStores(t *testing.T, address, token string, limit int) (stores []string, err error) {
+	endpoint := client.NewEndpoint(address, token)
 	defer endpoint.Close()
-	listStores := func(limit int) (stores []string) {
-		query := client.Query{
-			From: "2026-06-01", To: "2026-06-01", Filter: client.Filter{Category: []string{"milk"}},
-			GroupBy: []string{"store"}, Columns: []string{"sales_cents_low"}, OrderBy: "-sales_cents_low", Limit: limit,
-		}
-		var reply struct{ Rows []struct{ Store string } }
-		if err := endpoint.Call(t.Context(), http.MethodPost, "/v1/query", query, &reply); err != nil {
-			t.Logf("the query with limit %d is refused: %v", limit, err)
-		}
-		for _, row := range reply.Rows {
-			stores = append(stores, row.Store)
-		}
-		return stores
+	query := client.Query{
+		From: "2026-06-01", To: "2026-06-01", Filter: client.Filter{Category: []string{"milk"}},
+		GroupBy: []string{"store"}, Columns: []string{"sales_cents_low"}, OrderBy: "-sales_cents_low", Limit: limit,
 	}
-	if all, top := listStores(0), listStores(3); all != nil && top != nil && !slices.Equal(top, all[:3]) {
-		t.Errorf("the top rows are %v, expected %v", top, all[:3])
+	var reply struct{ Rows []struct{ Store string } }
+	err = endpoint.Call(t.Context(), http.MethodPost, "/v1/query", query, &reply)
+	for _, row := range reply.Rows {
+		stores = append(stores, row.Store)
+	}
+	return stores, err
+}
+
+// A peer prunes its rows by its own bounds, which are narrower in the fourth release. No shard needs a peer's vote, so
+// only the refusal of sub-queries keeps the sums of the two releases apart.
+func TestTopRowsByABoundAreRightBesideTheFourthRelease(t *testing.T) {
+	cluster := startFoldingStores(t, buildRelease(t, clustertest.FourthCommit).binary)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	upgradeAggregators := func(aggregators ...*localcluster.Aggregator) {
+		for _, aggregator := range aggregators {
+			requireNoError(t, aggregator.Stop())
+			aggregator.Binary = clustertest.GetBinary(t)
+			requireNoError(t, aggregator.Start())
+		}
+		for _, aggregator := range aggregators {
+			requireNoError(t, aggregator.WaitUntilReady(ctx))
+		}
+	}
+
+	older := cluster.Aggregators[0]
+	upgradeAggregators(cluster.Aggregators[1:]...)
+	for _, aggregator := range cluster.Aggregators {
+		top, err := listTopStores(t, aggregator.HTTPAddress, cluster.AnalystToken, 3)
+		if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.Code != client.CodeUnavailable {
+			t.Errorf("%s lists %v with error %v, expected the code unavailable", aggregator.ID, top, err)
+		}
+	}
+	requireNoError(t, localcluster.WaitUntil(ctx, func() error {
+		log, err := os.ReadFile(cluster.Aggregators[1].LogPath)
+		if !t.Failed() && !strings.Contains(string(log), "upgrade aggregator "+older.ID) {
+			return errors.Join(err, errors.New("the log has no refusal of "+older.ID))
+		}
+		return nil
+	}))
+
+	upgradeAggregators(older)
+	for _, aggregator := range cluster.Aggregators {
+		var all, top []string
+		requireNoError(t, localcluster.WaitUntil(ctx, func() (err error) {
+			all, err = listTopStores(t, aggregator.HTTPAddress, cluster.AnalystToken, 0)
+			if err == nil {
+				top, err = listTopStores(t, aggregator.HTTPAddress, cluster.AnalystToken, 3)
+			}
+			return err
+		}))
+		if !slices.Equal(top, all[:3]) {
+			t.Errorf("the top rows of %s are %v, expected %v", aggregator.ID, top, all[:3])
+		}
 	}
 }

@@ -43,8 +43,7 @@ func TestComparisonNamesTheStoresThatItLeavesOut(t *testing.T) {
 	}
 }
 
-// An older coordinator does not set OmitsRepeatedStores, and reads the sets of each query.
-func TestPeerRepeatsTheStoresOfAScopeUnlessTheRequestOmitsThem(t *testing.T) {
+func TestPeerSendsTheStoresOfAScopeOnce(t *testing.T) {
 	summary := buildRecordedSummary(t, afterClose)
 	summary.ReleasedThrough -= 3 * cell.SecondsPerDay
 	c := newSteadyCluster(t, summary)
@@ -58,12 +57,9 @@ func TestPeerRepeatsTheStoresOfAScopeUnlessTheRequestOmitsThem(t *testing.T) {
 		KnownFingerprints: []uint64{0}, KnownGapFingerprints: []uint64{0}, PairingVersion: pairingVersion,
 		Specs: []*querypb.Spec{run.entries[0].plan.Spec, run.entries[1].plan.Spec},
 	}
-	for omitsRepeatedStores, expected := range map[bool]string{false: "[2] [2]", true: "[2] []"} {
-		request.OmitsRepeatedStores = omitsRepeatedStores
-		response, err := c.nodes[1].answerPeer(t.Context(), request)
-		assertEqual(t, err, nil)
-		assertEqual(t, fmt.Sprint(response.Sums[0].LeftOut[0].Uncompared, response.Sums[1].LeftOut[0].Uncompared), expected)
-	}
+	response, err := c.nodes[1].answerPeer(t.Context(), request)
+	assertEqual(t, err, nil)
+	assertEqual(t, fmt.Sprint(response.Sums[0].LeftOut[0].Uncompared, response.Sums[1].LeftOut[0].Uncompared), "[2] []")
 
 	// Each entry needs the sets, because an error of the first query removes it from the batch's union.
 	assertEqual(t, run.computeResults(t.Context()), nil)

@@ -11,7 +11,6 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/refusal"
-	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
@@ -92,11 +91,8 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (*shardRe
 	return result, nil
 }
 
-// pairingVersion is in each sub-query message since protocol version 1. An older node pairs store-days by other rules
-// and reports no caveats, so its sums must not enter an answer.
+// pairingVersion is in each sub-query message, because 0.5.0 requires it.
 const pairingVersion = 1
-
-var errUnsupportedPeer = wire.CheckVersion("the peer", 0, wire.MinProtocolVersion)
 
 // decodeResponse fills in result, whose statuses are those that the request named.
 func (x *execution) decodeResponse(encoded []byte, result *shardResult) error {
@@ -106,9 +102,6 @@ func (x *execution) decodeResponse(encoded []byte, result *shardResult) error {
 	}
 	if err := decodeRefusal(response.Refusal); err != nil {
 		return err
-	}
-	if response.PairingVersion != pairingVersion {
-		return errUnsupportedPeer
 	}
 	if len(response.Statuses) != len(result.statuses) || len(response.GapLists) != len(result.statuses) ||
 		!x.revision.IsValidStoreSet(response.UnavailableStores) {
@@ -138,7 +131,7 @@ func (x *execution) decodeResponse(encoded []byte, result *shardResult) error {
 }
 
 func (x *execution) decodeSums(message *querypb.Sums, j job) (sums jobSums, err error) {
-	if !x.revision.IsValidStoreSet(message.PostedLateStores) {
+	if !x.revision.IsValidStoreSet(message.PostedLateStores) || len(message.LeftOut) != len(j.plan.Ranges)-1 {
 		return sums, errMalformedResponse
 	}
 	sums.postings = coverage.LatePostings{Stores: message.PostedLateStores, IsAcrossRangeEnd: message.IsPostedAcross}

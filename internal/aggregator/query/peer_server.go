@@ -72,8 +72,6 @@ func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *bud
 	l := c.getRevision()
 	shardCount := len(request.Shards)
 	switch {
-	case request.PairingVersion != pairingVersion:
-		return nil, errUnsupportedPeer
 	case request.ChainRevision != l.Catalog.Revision:
 		return nil, errRevisionMismatch
 	case shardCount == 0 || shardCount > len(l.Shards) || slices.Max(request.Shards) >= uint32(len(l.Shards)),
@@ -133,9 +131,6 @@ func (x *execution) buildResponse(request *querypb.Request, result *shardResult)
 		}
 	}
 	view := x.revision.newView(x.revision.indexStatuses(result.statuses), result.unavailable)
-	if !request.OmitsRepeatedStores {
-		x.repeatScopeStores(result.sums)
-	}
 	for index, sums := range result.sums {
 		message := &querypb.Sums{PostedLateStores: sums.postings.Stores, IsPostedAcross: sums.postings.IsAcrossRangeEnd}
 		message.LeftOut = encodeLeftOutStores(sums.leftOut[:len(x.jobs[index].plan.Ranges)-1])

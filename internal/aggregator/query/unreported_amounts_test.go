@@ -1,18 +1,11 @@
 package query
 
 import (
-	"context"
-	"errors"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain/chainfile"
-	"github.com/storesum/storesum/internal/wire"
-	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // A gateway of an earlier release reports no caveat, and nothing in its cells shows a negative part. Its upgrade
@@ -48,46 +41,6 @@ func queryHighBoundOfEggs(t *testing.T, boundsFrom string, couponCents int64) in
 	query := buildDayQuery(7, "sales_cents_high")
 	query.Filter = model.Filter{Category: []string{"eggs"}, Store: []string{"S0"}}
 	return c.execute(0, query).GetTotal("sales_cents_high")
-}
-
-// caveatlessNode removes the caveats from its peers' responses, as a peer of an earlier release omits them.
-type caveatlessNode struct{ *testNode }
-
-func (n caveatlessNode) CallPeer(ctx context.Context, id string, encoded []byte) ([]byte, error) {
-	encoded, err := n.testNode.CallPeer(ctx, id, encoded)
-	response := &querypb.Response{}
-	if err := errors.Join(err, decodeMessage(encoded, response)); err != nil {
-		return nil, err
-	}
-	response.PairingVersion = 0
-	for index, encodedStatus := range response.Statuses {
-		status := &querypb.ShardStatus{}
-		if err := proto.Unmarshal(encodedStatus, status); err != nil {
-			return nil, err
-		}
-		status.GapFingerprint, response.GapLists[index] = 0, nil // The test's stores have no gaps.
-		response.Statuses[index], err = proto.Marshal(status)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return encodeMessage(response)
-}
-
-func TestBoundsContainNegativeSalesThatAnEarlierAggregatorSummed(t *testing.T) {
-	const eggCents, couponCents = 300, -101
-	c := newSmallCluster(t, 5, nil)
-	summary := buildRecordedSummary(t, afterClose)
-	summary.Caveats = []*wire.Caveat{{Last: int32(cell.MaxDay), Kind: wire.Caveat_NEGATIVE_DAILY_CATEGORY}}
-	c.publish(1, summary, cellMap{c.buildKey(laterDay, cell.NoSlot, ""): buildSale(eggCents + couponCents)})
-	c.nodes[0].Coordinator = c.newCoordinator(caveatlessNode{c.nodes[0]})
-	query := buildDayQuery(7, "sales_cents_high")
-	query.Filter.Category = []string{"eggs"}
-	if high := c.execute(1, query).GetTotal("sales_cents_high"); high >= 0 && high < eggCents {
-		t.Errorf("sales_cents_high is %d, below the %d of eggs", high, eggCents)
-	}
-	_, err := c.nodes[0].Execute(t.Context(), query)
-	assertRefusal(t, err, 503, client.CodeUnavailable, "retry")
 }
 
 // A summary must not show that an hour has a few shoppers, so such an hour looks like an empty one until it is pooled.

@@ -125,8 +125,6 @@ func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 		n.sendStatus(p, status)
 	case *wire.PeerMessage_Status:
 		n.handleStatus(p, message.Incarnation, body.Status)
-	case *wire.PeerMessage_Forward:
-		n.queueDelta(body.Forward, false)
 	case *wire.PeerMessage_Fetch:
 		n.serveFetch(p, body.Fetch)
 	case *wire.PeerMessage_Repair:

@@ -77,11 +77,10 @@ func describeNode(ctx context.Context, endpoint *client.Endpoint) (node nodeDesc
 		return node, err
 	}
 	node.id = status.Node
-	if status.ProtocolVersion < wire.ProtocolVersion { // A rolling upgrade is in progress.
-		err = endpoint.Call(ctx, http.MethodGet, "/v1/admin/catalog", nil, &node.state.Unsigned)
-	} else {
-		err = endpoint.Call(ctx, http.MethodGet, catalogapi.RecordPath, nil, &node.state)
+	if status.ProtocolVersion < wire.MinPeerVersion {
+		return node, fmt.Errorf("aggregator %s runs 0.4.0 or earlier; back it up with that release's command", node.id)
 	}
+	err = endpoint.Call(ctx, http.MethodGet, catalogapi.RecordPath, nil, &node.state)
 	if err == nil {
 		node.Content, err = node.state.BuildContent(nil, nil) // cluster recover verifies the signatures.
 	}

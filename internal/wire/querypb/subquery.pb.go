@@ -393,9 +393,10 @@ type Request struct {
 	ReadsKnownSnapshots bool `protobuf:"varint,7,opt,name=reads_known_snapshots,json=readsKnownSnapshots,proto3" json:"reads_known_snapshots,omitempty"`
 	// Aligned with shards: the gap_fingerprint of the status that the sender has, or 0.
 	KnownGapFingerprints []uint64 `protobuf:"fixed64,8,rep,packed,name=known_gap_fingerprints,json=knownGapFingerprints,proto3" json:"known_gap_fingerprints,omitempty"`
-	// Always 1. A node from before protocol version 1 omits it here and in Response, and is refused.
+	// Always 1, here and in Response. Only 0.5.0 reads it.
 	PairingVersion uint32 `protobuf:"varint,9,opt,name=pairing_version,json=pairingVersion,proto3" json:"pairing_version,omitempty"`
-	// The peer omits the late postings and the left-out stores of a Spec with the scope of an earlier one.
+	// A peer omits the late postings and the left-out stores of a Spec with the scope of an earlier one. 0.5.0 does so
+	// only if this is set.
 	OmitsRepeatedStores bool `protobuf:"varint,10,opt,name=omits_repeated_stores,json=omitsRepeatedStores,proto3" json:"omits_repeated_stores,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -616,7 +617,7 @@ type Sums struct {
 	PostedLateStores []uint64 `protobuf:"varint,3,rep,packed,name=posted_late_stores,json=postedLateStores,proto3" json:"posted_late_stores,omitempty"`
 	// A sale was posted across an end of the range.
 	IsPostedAcross bool `protobuf:"varint,4,opt,name=is_posted_across,json=isPostedAcross,proto3" json:"is_posted_across,omitempty"`
-	// One for each comparison, or none from protocol version 1.
+	// One for each comparison.
 	LeftOut       []*LeftOutStores `protobuf:"bytes,5,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -126,7 +126,7 @@ func TestQueriesContinueWhenExcludedReplicaReturnsAndSurvivorDies(t *testing.T) 
 }
 
 func TestRollingUpgradeOfAggregators(t *testing.T) {
-	previousBinary := filepath.Join(clustertest.BuildRelease(t, clustertest.FourthCommit), "storesum")
+	previousBinary := filepath.Join(clustertest.BuildRelease(t, clustertest.PreviousCommit), "storesum")
 	f := startFixture(t, fixtureOptions{storeCount: 6, binary: previousBinary})
 	for index, upgraded := range f.Aggregators {
 		f.sellAndSync(2)

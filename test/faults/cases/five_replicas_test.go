@@ -33,24 +33,24 @@ func TestFiveReplicasServeWithThreeUp(t *testing.T) {
 
 func TestRollingUpgradeOfFiveReplicas(t *testing.T) {
 	skipIfShort(t)
-	previousBinary := filepath.Join(clustertest.BuildRelease(t, clustertest.FourthCommit), "storesum")
+	previousBinary := filepath.Join(clustertest.BuildRelease(t, clustertest.PreviousCommit), "storesum")
 	f := startFixture(t, fixtureOptions{aggregatorCount: 5, replicationFactor: 5, binary: previousBinary})
 	for index, upgraded := range f.Aggregators {
 		upgraded.Binary = clustertest.GetBinary(t)
 		f.requireNoError(upgraded.Restart(f.ctx))
 		f.sellAndSync(1)
-		if index == 3 { // The last replica would count a lost vote, so no recovery may skip it before its exclusion.
+		if index == 3 { // Three upgraded replicas recover an empty one beside a dead one of the previous release.
 			f.Aggregators[4].Kill()
 			f.replaceDisk(upgraded.Node, "")
 			f.requireNoError(upgraded.Start())
 			f.sellAndSync(1)
-			f.requireUnready(upgraded.Node)
-			f.requireNoError(f.Aggregators[4].Restart(f.ctx))
 			f.requireNoError(upgraded.WaitUntilReady(f.ctx))
+			f.requireAckedState()
+			f.requireNoError(f.Aggregators[4].Restart(f.ctx))
 		}
 	}
 	f.applyChain()
-	f.stores[0].Binary = clustertest.GetBinary(t) // Its bundle now has the signed catalog.
+	f.stores[0].Binary = clustertest.GetBinary(t)
 	f.restartBesideDeadReplica()
 }
 

@@ -274,7 +274,8 @@ func TestMalformedPeerMessagesChangeNothing(t *testing.T) {
 	s.pushCells(target, buildCell(0, 9, 100))
 	peerClient := wire.NewPeerClient(f.openConnection(f.proxy.Bundles[f.Aggregators[1].ID], target))
 	for _, request := range []string{"", "\xff\xff\xff", strings.Repeat("\x08\xff\xff\xff\xff\x0f", 1000)} {
-		if reply, err := peerClient.Call(f.ctx, &wire.Payload{Data: []byte(request)}); status.Code(err) == codes.Unavailable {
+		payload := &wire.Payload{Data: []byte(request), ChainRevision: math.MaxUint64}
+		if reply, err := peerClient.Call(f.ctx, payload); status.Code(err) == codes.Unavailable {
 			t.Fatalf("the sub-query %.20q got %v, %v", request, reply, err)
 		}
 	}
@@ -289,8 +290,8 @@ func TestMalformedPeerMessagesChangeNothing(t *testing.T) {
 	f.requireNoError(err)
 	for _, message := range []*wire.PeerMessage{
 		{},
-		{Body: &wire.PeerMessage_Forward{Forward: &wire.Delta{}}},
-		{Body: &wire.PeerMessage_Forward{Forward: small}},
+		{Forwards: []*wire.Delta{{}}},
+		{Forwards: []*wire.Delta{small}},
 		{Forwards: []*wire.Delta{{}, {Store: math.MaxUint32}, small, columns}},
 		{Body: &wire.PeerMessage_Repair{Repair: &wire.Delta{Store: math.MaxUint32}}},
 		{Body: &wire.PeerMessage_Repair{Repair: columns}},
@@ -300,6 +301,7 @@ func TestMalformedPeerMessagesChangeNothing(t *testing.T) {
 		{Body: &wire.PeerMessage_Catalog{Catalog: []byte("{")}, ChainRevision: math.MaxUint64},
 	} {
 		message.Incarnation, message.CatalogDigest = header.Incarnation, header.CatalogDigest
+		message.ProtocolVersion = wire.ProtocolVersion
 		f.requireNoError(stream.Send(message))
 	}
 	_, _ = stream.CloseAndRecv() // It returns once the target has received the messages.

@@ -21,7 +21,7 @@ func startProxy(f *fixture) *clustertest.Proxy {
 // carriesDelta reports whether message passes a store's cells from one aggregator to another.
 func carriesDelta(message proto.Message) bool {
 	peerMessage, _ := message.(*wire.PeerMessage)
-	return peerMessage.GetForward() != nil || len(peerMessage.GetForwards()) > 0 || peerMessage.GetRepair() != nil
+	return len(peerMessage.GetForwards()) > 0 || peerMessage.GetRepair() != nil
 }
 
 // buildPartitionFilter returns a filter that drops every message from and to one node.

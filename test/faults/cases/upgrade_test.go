@@ -43,7 +43,7 @@ func startRefusedGateway(t *testing.T, commit string) (*fixture, *store) {
 
 // startEarlierGateway is startTradingStore with a gateway of the previous release, and current aggregators.
 func startEarlierGateway(t *testing.T, end time.Time) (*fixture, *store) {
-	f := newFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
+	f := newFixture(t, fixtureOptions{storeCount: 1, binary: buildFourthBinary(t)})
 	for _, aggregator := range f.Aggregators {
 		aggregator.Binary = clustertest.GetBinary(t)
 	}
@@ -127,7 +127,7 @@ func TestStoreWithAnEarlierGatewayFinishesClosing(t *testing.T) {
 }
 
 func TestGatewayWaitsForTheUpgradeOfItsAggregators(t *testing.T) {
-	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildFourthBinary(t)})
 	s := f.stores[0]
 	f.sellAndSync(2)
 	f.upgradeNode(s.Node)
@@ -140,11 +140,16 @@ func TestGatewayWaitsForTheUpgradeOfItsAggregators(t *testing.T) {
 }
 
 func TestCatalogIsSignedOnlyOnceEveryAggregatorIsUpgraded(t *testing.T) {
-	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildFourthBinary(t)})
 	for _, aggregator := range f.Aggregators {
 		f.requireCommandFailure(aggregator.ID+": it runs an earlier release",
 			"cluster", "apply", "--chain", f.ChainPath, "--chain-dir", f.BundleDirectory)
-		f.upgradeNode(aggregator.Node)
+		aggregator.Kill()
+		aggregator.Binary = clustertest.GetBinary(t)
+		f.requireNoError(aggregator.Start()) // It is not ready while it has only such peers.
+	}
+	for _, aggregator := range f.Aggregators {
+		f.requireNoError(aggregator.WaitUntilReady(f.ctx))
 	}
 	f.runCommand("init", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory)
 	f.applyChain()
@@ -154,7 +159,7 @@ func TestCatalogIsSignedOnlyOnceEveryAggregatorIsUpgraded(t *testing.T) {
 }
 
 func TestBackupOfThePreviousReleaseRestoresWhole(t *testing.T) {
-	binary := buildPreviousBinary(t)
+	binary := buildFourthBinary(t)
 	f := startFixture(t, fixtureOptions{binary: binary})
 	backups := newBackupDirectory(f)
 	f.sellAndSync(30)
@@ -171,7 +176,7 @@ func TestBackupOfThePreviousReleaseRestoresWhole(t *testing.T) {
 	backups.createBackup()
 }
 
-func buildPreviousBinary(t *testing.T) string {
+func buildFourthBinary(t *testing.T) string {
 	return buildBinary(t, clustertest.FourthCommit)
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/sums"
 )
 
-// excludedSalesBit, in querypb.Spec.Measures, asks for sums.ExcludedSales. An older coordinator does not set it.
+// excludedSalesBit, in querypb.Spec.Measures, asks for sums.ExcludedSales.
 const excludedSalesBit = 1 << 12
 
 // planExcludedSales ends each side with an accumulator of sums.ExcludedSales, if the bounds of single categories need

@@ -7,8 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
-// weeklyBreakdownBit, in querypb.Spec.Measures, asks for the weekly breakdowns. An older coordinator does not set it,
-// and an older peer ignores it. Neither meets a weekly cell, since gateways are upgraded last.
+// weeklyBreakdownBit, in querypb.Spec.Measures, asks for the weekly breakdowns.
 const weeklyBreakdownBit = 1 << 13
 
 // maxOpenRangeDays is the longest range that uses them if it ends today. A year to date is whole weeks on one day in

@@ -10,8 +10,8 @@ import (
 	"testing"
 )
 
-// The released commits. Data that any of them wrote must open in the current code. Only nodes from FourthCommit on
-// run together with current ones.
+// The released commits. Data that any of them wrote must open in the current code. Only aggregators of PreviousCommit,
+// and gateways from FourthCommit on, run together with current nodes.
 const (
 	FirstCommit    = "7c8327c8a6e85b71c58f0d5bd2b5133a9018a7a7"
 	SecondCommit   = "c96d0c9d96d268c8acbaa81c9221d3a57b3fbb6b"
