@@ -168,6 +168,8 @@ func (m *mockCluster) serveRequest(node *mockNode, request *http.Request, body [
 			"newer_gateway_revision": m.newerGatewayRevision,
 			"protocol_version":       wire.ProtocolVersion,
 		}, nil
+	case path == subjectsPath:
+		return map[string][]string{"subjects": {"subject-1", "subject-2"}}, nil
 	case path == barrierPath:
 		return nil, node.serveBarrier(body, m.newest.Placement.Number)
 	case request.Method == http.MethodGet:

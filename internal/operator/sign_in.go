@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -12,19 +13,32 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
+const subjectsPath = "/v1/admin/users/subjects"
+
 // RevokeUser ends the sessions and access tokens that user, a name or a subject of the provider, has now.
 func (o *Operator) RevokeUser(ctx context.Context, user string) error {
 	user = strings.TrimSpace(user)
 	if user == "" {
 		return errors.New("the user is empty; pass a name or a subject from the audit log")
 	}
-	return o.editCatalog(ctx, func(next *chain.Catalog) error {
+	// Only the user data links a name with its subjects, and unlike a revocation it returns to a backup.
+	var reply struct{ Subjects []string }
+	listErr := o.callAny(ctx, http.MethodPost, subjectsPath, map[string]string{"user": user}, &reply)
+	err := o.editCatalog(ctx, func(next *chain.Catalog) error {
 		if next.SignIn == nil {
 			return errors.New("the chain has no sign_in section; for a token, use storesum cluster revoke-token")
 		}
-		next.RevokedUsers = append(next.RevokedUsers, chain.UserRevocation{User: user, Time: time.Now().UTC()})
+		now := time.Now().UTC()
+		for _, revoked := range append([]string{user}, reply.Subjects...) {
+			next.RevokedUsers = append(next.RevokedUsers, chain.UserRevocation{User: revoked, Time: now})
+		}
 		return nil
 	})
+	if err == nil && listErr != nil {
+		o.printLine("warning: no aggregator has listed the subjects of %q, so a restore from an earlier backup could "+
+			"readmit her tokens that lack this name; run the command again: %v", user, listErr)
+	}
+	return err
 }
 
 func (c *changeList) compareSignIn() {

@@ -1,11 +1,16 @@
-# A restore loses the link between a revoked name and its subject (open)
+# A restore lost the link between a revoked name and its subject
 
 An independent tester (a model) found it.
 
 **Symptom.** A user first signed in after the backup, and `cluster revoke-user` named her address. After a restore, her access token without a name claim read sales again. Her session stayed refused.
 
-**Cause.** The catalog has the revoked name, but its link to the subject is in the user data, which returns to the backup.
+**Cause.** The catalog had the revoked name, but its link to the subject was in the user data, which returns to the backup.
 
-**Not fixed.** The command should also revoke the name's subjects in the catalog. It cannot list them, since an alias is stored as one hash of name and subject. That needs another key and an admin route. No fix was tried. A revocation of the subject itself survives.
+**Fix.** The command asks an aggregator for the name's subjects, and revokes those in the same edit. An alias's key now has the subject, where it had a hash of both.
+If no aggregator can answer, the command still revokes the name, and warns: a revocation must not wait for the user data.
 
-**Test.** `access.TestRevocationOfANameOutlastsTheUserData`, marked as failing.
+**Considered.** Refusing every earlier token without a name while a revoked name has no known subject. It needs no route, but each mistyped name would end the tokens of all programs, and a token under her earlier name would still pass.
+
+**Cost.** One admin route, and one more digest in the headers for each subject.
+
+**Tests.** `access.TestRevocationOfANameOutlastsTheUserData` and `operator.TestRevokingANameRevokesItsSubjects`. The first wrote the name into the catalog itself, as the old command did. It now adds what the aggregator lists, as the new one does.

@@ -241,6 +241,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	server.callEndpoint("GET /v1/sign-in", "", "", 200)
 	server.callEndpoint("POST /v1/admin/gaps/clear", operator, `{"store":"N1",`+dates+`}`, 200)
 	server.callEndpoint("POST /v1/admin/gaps/clear", operator, `{"store":"X9",`+dates+`}`, 400)
+	server.callEndpoint("POST /v1/admin/users/subjects", operator, `{"user":"mia@example.com"}`, 200)
 	encoded, _ := server.callEndpoint("GET /v1/admin/catalog", operator, "", 200)
 	catalog, err := chain.DecodeCatalog([]byte(encoded))
 	requireNoError(t, err)

@@ -423,6 +423,19 @@ paths:
         "413": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
         "507": {$ref: "#/components/responses/Error"}
+  /v1/admin/users/subjects:
+    post:
+      operationId: listSubjects
+      summary: List the identity provider's subjects whose tokens have had a name
+      security: [{operatorToken: []}]
+      requestBody: {required: true, content: {application/json: {schema: {type: object, required: [user], properties: {user: {type: string}}}}}}
+      responses:
+        "200": {description: The subjects., content: {application/json: {schema: {type: object, required: [subjects], properties: {subjects: {type: array, items: {type: string}}}}}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /v1/admin/barrier:
     post:
       operationId: awaitBarrier

@@ -8,19 +8,20 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/signin"
 	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRevocationOfANameOutlastsTheUserData(t *testing.T) {
-	if knownbug.ExpectFailure(t, "after the loss gets error <nil>") {
-		return
-	}
 	p := startMockProvider(t, "")
 	session, err := p.signIn(acceptCode)
 	p.requireNoError(err)
 	p.expectAccess("her session", session.Token, true)
 	revised := *p.catalog
-	revised.RevokedUsers = []chain.UserRevocation{{User: "mia@example.com", Time: time.Now()}}
+	revised.RevokedUsers = []chain.UserRevocation{{User: "Mia@example.com", Time: time.Now()}}
+	subjects, err := p.tokens.SignIn.ListSubjects(revised.ListUserDigests()[0].Digest)
+	p.requireNoError(err)
+	for _, subject := range subjects { // As in operator.RevokeUser.
+		revised.RevokedUsers = append(revised.RevokedUsers, chain.UserRevocation{User: subject, Time: time.Now()})
+	}
 	p.catalog = &revised
 	p.expectAccess("a token without a name", p.signToken(nil), false)
 

@@ -135,6 +135,7 @@ func (h *handler) listRoutes() []route {
 		{"POST /v1/sign-in/finish", permitAnyone, h.finishSignIn},
 		{"POST /v1/sign-out", permitAnalyst, h.admitRequests(h.signOut)},
 		{"POST /v1/admin/gaps/clear", permitOperator, h.clearGaps},
+		{"POST /v1/admin/users/subjects", permitOperator, h.listSubjects},
 		{"GET /v1/admin/catalog", permitOperator, h.serveCatalog},
 		{"PUT /v1/admin/catalog", permitOperator, h.admitRequests(h.installCatalog)},
 		{"GET " + catalogapi.RecordPath, permitOperator, h.admitRequests(h.serveRecord)},

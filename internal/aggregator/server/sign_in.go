@@ -78,3 +78,18 @@ func (h *handler) signOut(e *exchange) error {
 	e.writer.WriteHeader(http.StatusNoContent)
 	return nil
 }
+
+func (h *handler) listSubjects(writer http.ResponseWriter, request *http.Request) error {
+	var body struct {
+		User string `json:"user"`
+	}
+	if err := httpapi.DecodeJSON(writer, request, maxControlBytes, &body); err != nil {
+		return err
+	}
+	name := chain.UserRevocation{User: body.User}.ComputeDigest(h.Tokens.GetCatalog().ChainID)
+	subjects, err := h.Tokens.SignIn.ListSubjects(name.Digest)
+	if err != nil {
+		return err
+	}
+	return httpapi.WriteJSON(writer, map[string][]string{"subjects": subjects})
+}

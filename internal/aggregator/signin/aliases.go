@@ -2,15 +2,30 @@ package signin
 
 import (
 	"slices"
+	"strings"
 
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 // An alias links a subject with the digest of a name that one of its tokens has had. The operator revokes a name, and
 // other tokens of the same subject may have another name, or none.
 func formatAliasKey(subject, nameDigest string) string {
-	return "alias/" + chain.HashToken(nameDigest + " " + subject)[:32]
+	return "alias/" + nameDigest[:min(len(nameDigest), 32)] + "/" + subject
+}
+
+// ListSubjects returns, ascending, the subjects that have had the name with nameDigest.
+func (s *Service) ListSubjects(nameDigest string) ([]string, error) {
+	if err := s.table.ConfirmCurrent(); err != nil {
+		return nil, err
+	}
+	prefix, subjects := formatAliasKey("", nameDigest), []string{}
+	for key := range s.table.GetEntries() {
+		if subject, isAlias := strings.CutPrefix(key, prefix); isAlias {
+			subjects = append(subjects, subject)
+		}
+	}
+	slices.Sort(subjects)
+	return subjects, nil
 }
 
 // RecordAliases saves on a majority those aliases of subject that this aggregator lacks.
