@@ -182,11 +182,12 @@ func (p *gatewayProcess) startMember(ctx context.Context) (*standby.Supervisor, 
 		POSToken: p.bundle.POSToken, AdminToken: p.bundle.AdminToken, LocalSuffix: p.bundle.LocalSuffix,
 		Metrics: p.metrics, GetState: p.member.GetState, SetManualClock: p.member.SetManualClock,
 	})
-	transport := &http.Transport{TLSClientConfig: p.bundle.BuildPeerTLS()}
+	transport := &http.Transport{}
+	p.bundle.ConfigurePeerTransport(transport)
 	peer := standby.Peer{
 		URL: peerURL.JoinPath("v1", "role").String(), POSToken: p.bundle.POSToken, Client: &http.Client{Transport: transport},
 	}
-	catalogSource := client.NewGateway(p.options.peerURL, p.bundle.AdminToken, client.WithTLS(p.bundle.BuildPeerTLS()))
+	catalogSource := client.NewGateway(p.options.peerURL, p.bundle.AdminToken, p.bundle.ConfigurePeerTransport)
 	go p.renewer.FollowPeer(ctx, catalogSource, func() bool { return p.member.GetState().Role == standby.Standby })
 	return &standby.Supervisor{
 		Member: p.member, FetchPeer: peer.FetchState, Timeout: p.options.takeoverTimeout, Logger: p.config.Logger,

@@ -99,7 +99,8 @@ func buildRelayConfig(options relayOptions, storeBundle *bundle.Bundle) (config 
 	}
 	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Only Linux has one.
 	config.RuntimeDirectory, config.BootID = options.runtimeDirectory, string(bootID)
-	withTLS := client.WithTLS(storeBundle.BuildPeerTLS())
+	config.AdminToken = storeBundle.AdminToken
+	withTLS := storeBundle.ConfigurePeerTransport
 	for _, address := range options.gatewayAddresses {
 		config.Gateways = append(config.Gateways, client.NewGateway(address, storeBundle.POSToken, withTLS))
 	}
@@ -177,7 +178,7 @@ func followCatalog(
 	}
 	for _, address := range options.gatewayAddresses {
 		follower.Gateways = append(follower.Gateways,
-			client.NewGateway(address, storeBundle.AdminToken, client.WithTLS(storeBundle.BuildPeerTLS())))
+			client.NewGateway(address, storeBundle.AdminToken, storeBundle.ConfigurePeerTransport))
 	}
 	follower.OnChange = func(catalog *chain.Catalog) {
 		storeBundle.SetRevokedSerials(catalog.RevokedSerials)

@@ -53,7 +53,7 @@ func (b *Bundle) buildClientTLS(aggregatorID string, onExpired func(time.Time)) 
 	}
 }
 
-// SetRevokedSerials makes later client handshakes refuse those certificates. Call it with each new catalog.
+// SetRevokedSerials makes client handshakes and peer connections refuse those certificates. Call it with each catalog.
 func (b *Bundle) SetRevokedSerials(serials []string) { b.revokedSerials.Store(&serials) }
 
 func (b *Bundle) verifyAggregator(certificate *x509.Certificate, aggregatorID string, onExpired func(time.Time)) error {
@@ -91,13 +91,6 @@ func BuildHTTPClientTLS(roots *x509.CertPool, revokedSerials []string) *tls.Conf
 			return fmt.Errorf("certificate %s of %s is revoked", identity.Serial, identity.GetNode())
 		}
 		return nil
-	}}
-}
-
-// BuildPeerTLS returns the configuration for calling the HTTP address of the store's other machine.
-func (b *Bundle) BuildPeerTLS() *tls.Config {
-	return &tls.Config{RootCAs: b.roots, VerifyConnection: func(state tls.ConnectionState) error {
-		return BuildHTTPClientTLS(b.roots, *b.revokedSerials.Load()).VerifyConnection(state)
 	}}
 }
 

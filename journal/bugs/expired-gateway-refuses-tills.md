@@ -1,8 +1,19 @@
 # Tills cannot reach a gateway whose certificate has expired (open)
 
 - **Found by** an independent tester (a model).
-- **Symptom.** A store was offline until its certificate expired, which takes at least 270 days. Each till that verifies TLS then failed its handshake.
+- **Symptom.** A store was offline until its certificate expired, which takes at least 270 days. Each till that verifies TLS then failed its handshake. So did relays and standbys.
 - **Cause.** Tills get the certificate that the gateway syncs with, and a gateway can sign none.
-- **Considered, and not built.** A second certificate for tills, from the same request. It needs a new field in the protocol and a file in the bundle, and only moves the limit: its issuer lasts 3 years, and Apple devices accept 825 days.
-  A signing key in the store would let a stolen PC impersonate its replacement for as long as that key is valid.
-- **Test.** `bundle.TestTillReachesAGatewayWhoseCertificateHasExpired` is expected to fail.
+- **Fixed for relays and standbys.** They check revocations, so they now accept an expired certificate of their own store. A store whose tills write files, or post to a loopback address, keeps recording with two copies.
+- **Why tills cannot be served.** Take two machines with the same disk, neither of which has reached an aggregator for T days. One is the store's gateway. The other was stolen T days ago, was revoked and replaced, and is back on the store's network.
+  Both can send a till the same bytes. A till checks no revocation, and could fetch none in an offline store. It must accept the first, and refuse the second, to which it would send raw baskets.
+  So expiry is all that ends a theft for a till, and any lifetime is the limit of both.
+- **Considered.**
+
+  | Option | Result |
+  |---|---|
+  | A second certificate for tills, of the 825 days that Apple devices accept | The marked test would pass, since it waits 731 days. The limit moves to about 700 days, and a stolen gateway is accepted for as long. |
+  | A fallback certificate, or a signing key in the store, that lasts as long as the root | No store stops, and a stolen PC can pose as its replacement for 30 years. An aggregator's issuer could not sign one past its own 3 years. |
+  | Plain HTTP after the expiry | Tills are configured for TLS, and baskets would cross the network in the clear. |
+
+  The promise is 7 days offline, and `status --stores` warns of the certificate 60 days ahead. So the shorter lifetime stays.
+- **Tests.** `bundle.TestOnlyItsOwnStoreAcceptsAnExpiredPeer`. `bundle.TestTillReachesAGatewayWhoseCertificateHasExpired` is expected to fail.

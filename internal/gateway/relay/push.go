@@ -19,6 +19,8 @@ const peerVersion = 2
 type push struct {
 	Lane        string `json:"lane"`
 	Incarnation uint64 `json:"incarnation"`
+	// Proof is the result of Config.computePeerProof.
+	Proof []byte `json:"proof,omitempty"`
 	// A receiver with another incarnation than ReceiverIncarnation saves nothing, and replies with its vector.
 	ReceiverIncarnation uint64         `json:"receiver_incarnation"`
 	Entries             []outbox.Entry `json:"-"`

@@ -41,6 +41,8 @@ type Config struct {
 	Gateways []outbox.Gateway
 	// Peer is the other relay, with the token of DerivePeerToken. Without one, every transaction has one copy.
 	Peer outbox.Gateway
+	// AdminToken is the store's, without a local suffix. Both relays need the same one.
+	AdminToken string
 	// TrustsPeerSilence asserts that no till reaches a peer that this relay cannot reach. With it, the days between a
 	// machine's silent death and its replacement are exact without control totals. It is off because a partition that
 	// ends in a disk loss would then lose sales with no flag. Set it if the tills and both machines share one switch.
@@ -281,6 +283,9 @@ func (r *Relay) ReceivePush(body []byte) (any, error) {
 	request, err := decodePush(body)
 	if err != nil {
 		return nil, refusal.New(refusal.Invalid, "the push is malformed: %v", err)
+	}
+	if err := r.replicator.checkProof(request); err != nil {
+		return nil, err
 	}
 	return r.replicator.receivePush(request)
 }

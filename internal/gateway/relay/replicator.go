@@ -168,7 +168,7 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 	// Only this goroutine writes peerIncarnation, isPeerReconciled and replicatedSequence.
 	request = push{
 		Lane: r.config.Lane, Store: r.outbox.GetStore(), Incarnation: r.outbox.GetIncarnation(),
-		ReceiverIncarnation: r.peerIncarnation,
+		ReceiverIncarnation: r.peerIncarnation, Proof: r.config.computePeerProof(),
 	}
 	if r.peerIncarnation == 0 || r.lastError != nil {
 		return request, r.replicatedSequence, false, nil // A backlog is not read again for each failing probe.

@@ -9,6 +9,7 @@ func (r *replicator) copyBatch(first, end uint64, timeout time.Duration) int {
 	r.mutex.Lock()
 	request := push{
 		Lane: r.config.Lane, Incarnation: r.outbox.GetIncarnation(), ReceiverIncarnation: r.peerIncarnation, IsEarly: true,
+		Proof: r.config.computePeerProof(),
 	}
 	hasBacklog := r.lastError == nil && r.peerVersion >= peerVersion && first >= r.replicatedSequence+minBacklogCount
 	r.mutex.Unlock()

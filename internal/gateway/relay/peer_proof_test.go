@@ -1,0 +1,30 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/refusal"
+)
+
+func TestStolenRelayPushesNothingAfterTheAdminTokenIsReplaced(t *testing.T) {
+	runPair(t, false, func(t *testing.T, survivor, stolen *machine) {
+		survivor.config.AdminToken = "replaced"
+		survivor.startRelay(survivor.killRelay())
+		time.Sleep(time.Second)
+		stolen.saveSale()
+		time.Sleep(time.Second)
+		if survivor.hasSale(stolen.sales[0]) {
+			t.Fatal("the survivor has saved a sale of the stolen relay")
+		}
+		body, _ := (&push{Lane: stolen.config.Lane}).encodeBody()
+		if _, err := survivor.relay.Load().ReceivePush(body); refusal.GetCode(err) != refusal.Unauthorized {
+			t.Errorf("a push without a proof gets the error %v, expected %s", err, refusal.Unauthorized)
+		}
+
+		stolen.cutPower()
+		stolen.config.AdminToken = survivor.config.AdminToken // It is now the replacement.
+		stolen.startRelay(nil)
+		requireTwoCopies(t, survivor, stolen)
+	})
+}
