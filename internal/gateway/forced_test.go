@@ -80,3 +80,19 @@ func TestClosedDateLetsNoRemoteSettleForceARelease(t *testing.T) {
 	s.requireNoError(err)
 	s.requireCentralFootfall(30)
 }
+
+// An idle store's own runs keep a day without released sales, so only the caller would publish that basket.
+func TestRemoteSettleOfAnIdleStoreForcesNothing(t *testing.T) {
+	s := newTestStore(t)
+	s.advanceTo(10 * time.Hour)
+	s.send(newSales("a", 30, 10*time.Hour)...)
+	s.advanceTo(oneDay + 10*time.Hour)
+	s.send(newSales("lone", 1, oneDay+10*time.Hour)...)
+	s.advanceTo(4 * oneDay)
+	s.requireCentralFootfall(30)
+	_, err := s.SettleRemotely()
+	s.requireNoError(err)
+	s.requireCentralFootfall(30)
+	s.settle()
+	s.requireCentralFootfall(31)
+}

@@ -12,20 +12,15 @@ import (
 const retryInterval = time.Minute
 
 // Settle releases everything recorded so far and returns the version. That can disclose the total of one basket.
-func (g *Gateway) Settle() (uint64, error) { return g.settleStore(true) }
+func (g *Gateway) Settle() (uint64, error) {
+	return g.updateState(func(e *engine) error { return e.runRelease(privacy.RunOptions{IsSettle: true}) })
+}
 
-// SettleRemotely is Settle for a caller outside the store. While the store trades, it only closes the ended days, so
-// what it releases does not depend on the baskets since the last call.
-func (g *Gateway) SettleRemotely() (uint64, error) { return g.settleStore(false) }
-
-func (g *Gateway) settleStore(isCallerLocal bool) (uint64, error) {
+// SettleRemotely is Settle for a caller outside the store. It only closes the ended days, so it releases nothing that
+// the timed runs would not.
+func (g *Gateway) SettleRemotely() (uint64, error) {
 	return g.updateState(func(e *engine) error {
-		isForced := isCallerLocal || e.buffer.IsIdle(e.readRunTime().now)
-		options := privacy.RunOptions{IsSettle: isForced, ClosesEndedDays: !isForced}
-		if isCallerLocal {
-			return e.runRelease(options)
-		}
-		return e.runRemoteRelease(options, nil)
+		return e.runRemoteRelease(privacy.RunOptions{ClosesEndedDays: true}, nil)
 	})
 }
 

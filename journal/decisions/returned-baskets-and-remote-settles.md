@@ -45,4 +45,4 @@ Anyone with the admin token could settle after each basket, and read its total a
 | Close the ended days, and today at its end (chosen) | No sale leaves earlier than a timed run would release it, apart from the grace period and the late window. A nightly settle has the day's total at 00:05 instead of at once. |
 
 The operator also writes the `closed` date, so it counts only while the store has no later transaction.
-A remote fault checker must now let its stores go idle before its last settle.
+A remote fault checker must now let its stores go idle before its last settle. That settle [adds nothing](../bugs/remote-settle-of-an-idle-store.md) to the idle release.

@@ -148,12 +148,18 @@ func TestRemoteSettleForcesNothingWhileTheStoreTrades(t *testing.T) {
 	s.sendTransaction(getJanuaryTime(6, 10, 0), "", s.lines)
 	s.settleRemotely(21)
 	s.setClock(getJanuaryTime(7, 10, 5)) // The store is idle.
-	s.settleRemotely(22)
+	s.settleRemotely(21)
+	_, err = s.Settle(s.ctx)
+	requireNoError(t, err)
+	s.requireReleased(22)
 
 	s.sendTransaction(getJanuaryTime(8, 10, 0), "", s.lines)
 	s.settleRemotely(22)
 	s.setClock(getJanuaryTime(9, 0, 10)) // It has closed, by a date that the remote operator sets.
 	s.settleRemotely(22)
 	s.setClock(getJanuaryTime(9, 10, 5))
-	s.settleRemotely(23)
+	s.settleRemotely(22)
+	_, err = s.Settle(s.ctx)
+	requireNoError(t, err)
+	s.requireReleased(23)
 }
