@@ -60,3 +60,15 @@ func TestPeerNeedsAStoreCertificateOfTheChain(t *testing.T) {
 	callPeer, _ = servePeer(t, mustLoad(t, path, "aggregators/agg-1"), store)
 	expectError(t, callPeer(), "expected the role")
 }
+
+// Limit: a till checks no revocation. See docs/limits.md, and journal/bugs/stolen-issuer-outlasts-its-revocation.md.
+func TestOnlyATillAcceptsACertificateOfARevokedIssuer(t *testing.T) {
+	output, path := createChain(t), t.TempDir()
+	token := createToken(t, openDirectory(t, output), "S1", time.Hour)
+	requireNoError(t, enrolStore(t, token, mustLoad(t, output, "aggregators/agg-1"), path))
+	store := mustLoad(t, path, "")
+	store.SetRevokedSerials([]string{store.GetIdentity().IssuerSerial})
+	requireNoError(t, connectHTTPS(t, store, store.roots, "localhost"))
+	callPeer, _ := servePeer(t, store, store)
+	expectError(t, callPeer(), "is revoked")
+}

@@ -100,6 +100,22 @@ func (e *engine) addCopiedDays() {
 		e.state.UnverifiedSince = minNonzero(e.state.UnverifiedSince, e.savedClock.Unix())
 	}
 	e.needsCheckpoint = true
+	e.quarantineCopiedDays()
+}
+
+// quarantineCopiedDays makes the transactions that the original of a copied directory may have sent, in versions that
+// no aggregator has kept, leave only in day totals. With lanes, an announcement would have preceded such a version.
+func (e *engine) quarantineCopiedDays() {
+	e.state.Unsent = nil
+	if len(e.store.Lanes) > 0 {
+		return
+	}
+	current := &e.state.Recovery
+	current.Quarantine.Days.addAll(e.state.CopiedDays)
+	current.Quarantine.Before = max(current.Quarantine.Before, e.clock.getStartTime().Unix())
+	for _, day := range e.buffer.ReduceToTotals(e.state.CopiedDays.contains) {
+		current.UnallocatedDays.add(day, day)
+	}
 }
 
 // extendCopiedDays returns state.CopiedDays up to this start, whose time a restored clock knows only once confirmed.

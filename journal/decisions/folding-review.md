@@ -15,7 +15,7 @@ An outcome is the keys, marks and caveats of every release of `privacy.Buffer`, 
 | Threshold raised to 15 | 3 / 16 | 3 / 127 | 2 / 127 |
 | Category moved | 3 / 16 | 8 / 63 | 2 / 127 |
 
-No outcome identifies a basket. An observer who knows all other baskets can narrow it to 16. The probable cause is groups at `k - 1`, a documented disclosure, but it was not traced.
+No outcome identifies a basket. An observer who knows all other baskets can narrow it to 16. The probable cause is groups at `k - 1`, a documented disclosure, which a [later trace](../bugs/keys-narrow-a-lone-basket.md) supports.
 A first run with 12 backgrounds timed out. Cell values and their differences were not examined, and neither was a real gateway's restore.
 
 ## Bounds

@@ -16,7 +16,7 @@ An offline store cannot know that `privacy` was tightened. The rule: each cell m
 - The earlier values of the changed cells. New days need none, so the log stays small during a long outage or an import. A reverted cell gets its earlier version, or 0: as a retraction, its key would show which groups had reached the old threshold.
 - The caveats of negative parts, and the balance's corrections, which the transaction log lacks.
 
-The refold happens when the delta is read, and so after the claim. A copy of a disk still has the file although its original has sent those cells; the claim shows that version, and ends the undo.
+The refold happens when the delta is read, and so after the claim. A copy of a disk still has the file although its original has sent those cells; the running mark, or else the claim that shows that version, ends the undo.
 If the second fold's recorded totals differ from the first's, the gateway rolls back and sends the first. Only a test with a falsified state reaches that branch. A lost sale would be worse than an old threshold.
 
 ## Costs

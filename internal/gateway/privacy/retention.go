@@ -117,3 +117,21 @@ func (b *Buffer) ListShoppers() map[basket.Shopper]bool {
 	delete(shoppers, basket.Anonymous)
 	return shoppers
 }
+
+// ReduceToTotals discards the hours and categories of the pending transactions of the days that isSelected accepts. It
+// returns the days of the sales among them.
+func (b *Buffer) ReduceToTotals(isSelected func(cell.Day) bool) (saleDays []cell.Day) {
+	for e := range b.iterateEntries {
+		if e.slot != cell.NoSlot && isSelected(e.day) {
+			e.reduceToTotal()
+			if !e.isReturn && !slices.Contains(saleDays, e.day) {
+				saleDays = append(saleDays, e.day)
+			}
+		}
+	}
+	for index := range b.linkedRefunds {
+		refund := &b.linkedRefunds[index]
+		refund.isTotalOnly = refund.isTotalOnly || isSelected(refund.paid.day)
+	}
+	return saleDays
+}

@@ -1,0 +1,17 @@
+# A copied data directory folded hours again that its original had sent
+
+- **Found by** the project's own docs, as an undetectable case. A model noticed that the running mark has since made most copies detectable, and reproduced it.
+- **Symptom.** The original sent a version that an aggregator saw and no majority saved. Its copy had exactly the aggregators' version, so it adopted nothing, and folded the same hours by category again. The two folds can differ by the lines of one basket.
+- **Cause.** Only an adoption made the lost disk's transactions leave as day totals. A detected copy made gaps, and kept its fold.
+- **Fix.** A start on a detected copy reduces its pending transactions of the suspect days to totals, and does the same for those that a replay brings. It also gives up the [undo](../decisions/refolding-unsent-releases.md) of its unsent releases.
+  A store with lanes needs no reduction: an announcement precedes each such version, and causes an adoption.
+- **Cost.** Those days lose their remaining hours and categories, as after an empty disk. They were gaps already.
+- **Test.** `gateway.TestCopyFoldsNoHourThatItsOriginalMayHaveSent`.
+
+## What remains
+
+| Case | Argument |
+|---|---|
+| A snapshot, or a copy of a stopped gateway, with exactly the aggregators' version | Its input equals that of a restart. Reducing at each restart would cost a store that is switched off at night its categories. |
+| A replayed day's total differs from the lost version's by one basket | The successor has the same journal and central state whether the lost version had all of the day's sales, or all but one. The day's total must equal the tills' in both. |
+| A store with lanes, on a copy, after the aggregators have lost its announcements | Not fixed. The copy's start cannot know of the loss, and reducing there would cost every such restore with lanes its detail. |
