@@ -306,7 +306,7 @@ func (t *till) readCells(ctx context.Context, day int) error {
 }
 
 // settleThrough trades to the end of lastDay, and forces a release. It first moves the clock 24 hours past the last
-// transaction of every time zone, because a remote settle forces nothing, and an idle store does.
+// transaction of every time zone, because a remote settle forces nothing earlier.
 func (t *till) settleThrough(ctx context.Context, lastDay int) error {
 	stepCount := (lastDay+1-firstDay)*hoursPerDay - t.getStep()
 	t.session.faultLog.Println("settle", t.store.ID, "after", stepCount, "more steps")
