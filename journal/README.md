@@ -38,6 +38,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Comparisons that show only real changes](decisions/fair-comparisons.md)
 - [The cost of a page outside the scan](decisions/fixed-page-cost.md)
 - [A page's path in the large storm](decisions/page-path.md)
+- [Where the storm spends its time](decisions/where-the-storm-spends-its-time.md)
 - [Folding without the ingest lock, in bounded time](decisions/folding-off-the-lock.md)
 - [The collapse of an overloaded node without spare processors](decisions/hedge-collapse.md)
 - [Long queries and extracts](decisions/long-queries-and-extracts.md)
