@@ -23,9 +23,11 @@ func TestExpiryReplacesTheHoursOfEachDayOnce(t *testing.T) {
 	c := f.newConsumer()
 	c.requireConvergence()
 	f.advanceDays(2)
-	c.requireConvergence()
-	f.requireNoError(f.db.Checkpoint())
-	c.requireChanges(formatKey("S0", 0), formatKey("S0", 1), formatKey("S1", 0), formatKey("S1", 1))
+	earlyKeys := slices.DeleteFunc(c.requireConvergence(), func(key string) bool { return key[3:] > "2025-04" })
+	requireEqual(t, "the changes before the last days", earlyKeys,
+		[]string{formatKey("S0", 0), formatKey("S0", 1), formatKey("S1", 0), formatKey("S1", 1)})
+	f.requireNoError(f.db.Checkpoint()) // Only now does the replica expire them.
+	c.requireChanges()
 	expired := c.days[formatKey("S1", 1)]
 	requireEqual(t, "signals", expired.Signals, []string{model.SignalHoursExpired})
 	requireEqual(t, "hour, sales_cents, is_exact and are_hours_exact",
@@ -45,6 +47,7 @@ func TestHoursReturnWithARestoreUnderALongerRetention(t *testing.T) {
 	c.fixture = newFixture(t, 103)
 	c.catalog.ChainID = expired.catalog.ChainID
 	requireEqual(t, "the changes at a replica that has not expired them yet", c.readAllPages(), nil)
+	c.requireChanges() // A new consumer of that replica has the same rows.
 	c.catalog.HourlyRetentionDays = 400
 	c.requireChanges(formatKey("S0", 0), formatKey("S0", 1), formatKey("S1", 0), formatKey("S1", 1))
 }

@@ -92,9 +92,7 @@ func (s *Service) readLocalShard(
 		return nil, errRevisionChanged
 	}
 	r.statuses[r.Shard] = r.tracker.GetLocalStatus(r.Shard, r.snapshot, r.conflicts)
-	if day, found := r.snapshot.FindExpiredDay(0, cell.MaxDay); found {
-		r.expiredEnd = day + 1
-	}
+	r.expiredEnd = r.findExpiredEnd()
 	if err := s.runBulk(ctx, reservation, r.readStores); err != nil {
 		return nil, err
 	}
@@ -154,10 +152,9 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 		return true, nil
 	}
 	inputs := stateInputs{r.snapshot.GetSummary(int(entry.IndexInShard)), r.conflicts, r.Time, r.FirstDay}
-	expiredEnd := max(r.expiredEnd, min(store.Segments[0].State.ExpiredEnd, r.getExpiryLimit()))
 	if cached := r.states[code].Load(); cached != nil && cached.inputs == inputs && len(store.Segments) == 1 {
 		state := cached.state
-		state.ExpiredEnd = expiredEnd
+		state.ExpiredEnd = r.expiredEnd
 		if reflect.DeepEqual(&state, &store.Segments[0].State) {
 			return true, nil
 		}
@@ -166,7 +163,7 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 	if err != nil {
 		return false, err
 	}
-	h.ExpiredEnd = expiredEnd
+	h.ExpiredEnd = r.expiredEnd
 	r.states[code].Store(&cachedState{inputs, h.storeState})
 	for index, day := range store.findChanges(h) {
 		if index > 0 && len(r.storeDays) >= 2*r.TargetBytes {
@@ -181,13 +178,19 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 	return true, nil
 }
 
-// getExpiryLimit returns the end of the days that the current retention lets any replica expire.
-func (r *shardReader) getExpiryLimit() cell.Day {
-	retentionDays := cell.Day(r.layout.Catalog.HourlyRetentionDays)
-	if retentionDays <= 0 {
-		return 0
+// findExpiredEnd returns the end of the days without hours. Each replica expires a day at one of its own checkpoints,
+// so the feed applies the merge policy of storage itself, and its rows do not depend on the replica that is read.
+func (r *shardReader) findExpiredEnd() (end cell.Day) {
+	if day, found := r.snapshot.FindExpiredDay(0, cell.MaxDay); found {
+		end = day + 1
 	}
-	return max(0, cell.GetDay(time.Unix(r.Time.GetLatest(), 0).UTC())-retentionDays)
+	if retentionDays := cell.Day(r.layout.Catalog.HourlyRetentionDays); retentionDays > 0 {
+		// A request for part of the chain has no median, so this is the shard's.
+		median := coverage.NewChainTime(time.Unix(r.Time.Clock, 0), r.statuses).Median
+		today := cell.GetDay(time.Unix(min(r.Time.Clock, median), 0).UTC())
+		end = max(end, today-1-retentionDays)
+	}
+	return end
 }
 
 // readHistory gives a store a row for each day from FirstDay to today within its dates, and for any other day with

@@ -31,8 +31,8 @@ type storeState struct {
 	WindowStart cell.Day
 	// OpenHashes are the digests of the open days, or 0 if an aggregator of 0.5.0 has dropped them.
 	OpenHashes [openDayCount]uint32
-	// The days before ExpiredEnd have no hours. Replicas expire a day at different times, so it falls only to what the
-	// retention allows: a restore brings back the hours that a lower one has expired.
+	// The days before ExpiredEnd have no hours. It can fall, as when a restore brings back the hours that a lower
+	// retention has expired.
 	ExpiredEnd cell.Day
 	// Runs are the last of history.runs.
 	Runs []run

@@ -1,0 +1,10 @@
+# Consumers of the feed disagreed on expired hours
+
+- **Found by** an independent tester (a model), who removed an allowance from a load test. A consumer differed from a fresh load on four of seven seeds.
+- **Symptom.** For a day past `hourly_retention_days`, one consumer has `hours_expired` and another the hours. Day and category figures agree.
+- **Cause.** Each replica expires a day at one of its own checkpoints. A cursor kept the furthest expiry that it had met, while a new consumer got that of its replica.
+- **Fix.** The feed expires a day by the retention, whether or not the replica has, and the cursor no longer takes part. It uses the earlier of the aggregator's clock and the shard's median store, as storage does, so one fast clock hides nothing.
+- **Wrong guess.** That the difference was inherent, since replicas differ. The feed already summed the hours of a replica that lagged, so it only needed a common rule.
+- **Failed attempts.** The first kept the cursor's expiry while the clock allowed it and the median did not. Consumers still differed on two of five seeds that ended. The second used the chain's median, which a token for some stores does not get.
+- **Remains.** If the retention is lowered and raised again before every replica has applied it, the replicas differ for good on whether those days have hours. A consumer then gets them again whenever it changes replica, each time with the right `signals`.
+- **Test.** `changes.TestHoursReturnWithARestoreUnderALongerRetention`. `changes.TestExpiryReplacesTheHoursOfEachDayOnce` now expects that change before the checkpoint, and none after it.
