@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,8 @@ type Feed struct {
 	// The counts are since logTime.
 	storeDayCount, rowCount int
 	logTime, progressTime   time.Time
+	// minUnavailableCount is the least number of unavailable stores at the end of any pass.
+	minUnavailableCount int
 }
 
 // GetTransactionTimeout returns the time limit of a database's transaction.
@@ -61,7 +64,7 @@ func (f *Feed) GetTransactionTimeout() time.Duration {
 
 // Run retries every failure that can be temporary. Without Once, it returns nil when ctx ends.
 func (f *Feed) Run(ctx context.Context) error {
-	f.logTime, f.progressTime = time.Now(), time.Now()
+	f.logTime, f.progressTime, f.minUnavailableCount = time.Now(), time.Now(), math.MaxInt
 	for {
 		err := f.copyPages(ctx)
 		refusal, isRefusal := errors.AsType[*client.Error](err)
@@ -150,8 +153,12 @@ func (f *Feed) applyPage(ctx context.Context, page *client.Changes) error {
 	if err := f.Destination.ApplyPage(ctx, page); err != nil {
 		return err
 	}
-	if page.HasMore && len(page.StoreDays) > 0 || len(page.Unavailable) == 0 || !f.Once {
+	// After a whole pass, Once waits only for the unavailable stores. The others can keep changing for ever.
+	if len(page.Unavailable) < f.minUnavailableCount || !f.Once {
 		f.progressTime = time.Now()
+	}
+	if !page.HasMore {
+		f.minUnavailableCount = min(f.minUnavailableCount, len(page.Unavailable))
 	}
 	f.storeDayCount += len(page.StoreDays)
 	for index := range page.StoreDays {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/storesum/storesum/client"
@@ -66,4 +67,29 @@ func TestOnceEndsOnlyAfterAPassOfItsOwnAndSavesThatTime(t *testing.T) {
 		t.Fatalf("caught_up_at is %s after %d pages, expected a time after the second, at %s",
 			m.CaughtUpAt, pageCount, lastReadTime)
 	}
+}
+
+// discardingDestination takes every page, and always has a saved cursor.
+type discardingDestination struct{}
+
+func (discardingDestination) LoadCursor(context.Context) (string, error)       { return "saved", nil }
+func (discardingDestination) ApplyPage(context.Context, *client.Changes) error { return nil }
+func (discardingDestination) Close() error                                     { return nil }
+
+func TestOnceEndsWithAnUnavailableStoreAlthoughOthersKeepChanging(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		err := newOnceFeed(discardingDestination{}, func(context.Context, string) (*client.Changes, error) {
+			page := &client.Changes{Unavailable: []string{"S1", "S2"}, StoreDays: make([]client.StoreDay, 1)}
+			if time.Since(start) > 50*time.Second { // That is progress.
+				page.Unavailable = page.Unavailable[:1]
+			}
+			return page, nil
+		}).Run(ctx)
+		if elapsed := time.Since(start); err == nil || elapsed < 110*time.Second || elapsed > 2*time.Minute {
+			t.Fatalf("the feed ended after %s with the error %v, expected a minute after the return of S2", elapsed, err)
+		}
+	})
 }
