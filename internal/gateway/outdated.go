@@ -87,16 +87,38 @@ func (e *engine) hasUnknownLine(r *link.Record) bool {
 // markOutdatedRecord gives every category a caveat on the day of r, if r has an "unknown" line whose name a relay has
 // looked up in other categories than the gateway's. categoryHash is that of pos.Transaction.
 func (e *engine) markOutdatedRecord(r *link.Record, categoryHash string) {
-	if categoryHash == "" || !e.hasUnknownLine(r) {
-		return
+	if categoryHash != "" && e.lacksCategoryCaveat(r) && categoryHash != e.catalog.HashCategories() {
+		e.addCategoryCaveat(r.Day)
 	}
-	caveat := privacy.Caveat{Kind: wire.Caveat_OUTDATED_CATALOG, Product: cell.RestOfStore, IsUnconditional: true}
-	isMarked := slices.ContainsFunc(e.state.UnreportedCaveats,
-		func(entry caveatDays) bool { return entry.Caveat == caveat && entry.Days.contains(r.Day) })
-	if !isMarked && categoryHash != e.catalog.HashCategories() {
-		e.state.UnreportedCaveats = e.state.UnreportedCaveats.join(caveatDays{caveat, daySet{{First: r.Day, Last: r.Day}}})
-		e.needsCheckpoint = true
+}
+
+// markOutdatedLog follows the loss of the checkpoint, which had the categories under which the log was written. Unless
+// its last version is of this revision, each "unknown" line may be of any category.
+func (e *engine) markOutdatedLog() error {
+	if e.logged.summary.GetChainRevision() == e.catalog.Revision {
+		return nil
 	}
+	return e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: e.log.GetEnd()}, func(r *link.Record) error {
+		if e.lacksCategoryCaveat(r) {
+			e.addCategoryCaveat(r.Day)
+		}
+		return nil
+	})
+}
+
+var anyCategoryCaveat = privacy.Caveat{
+	Kind: wire.Caveat_OUTDATED_CATALOG, Product: cell.RestOfStore, IsUnconditional: true,
+}
+
+// lacksCategoryCaveat reports whether r has an "unknown" line, and its day no anyCategoryCaveat.
+func (e *engine) lacksCategoryCaveat(r *link.Record) bool {
+	return e.hasUnknownLine(r) && !slices.ContainsFunc(e.state.UnreportedCaveats,
+		func(entry caveatDays) bool { return entry.Caveat == anyCategoryCaveat && entry.Days.contains(r.Day) })
+}
+
+func (e *engine) addCategoryCaveat(day cell.Day) {
+	added := caveatDays{anyCategoryCaveat, daySet{{First: day, Last: day}}}
+	e.state.UnreportedCaveats, e.needsCheckpoint = e.state.UnreportedCaveats.join(added), true
 }
 
 // reportOutdatedDays reports the unreported caveats of each day on which one of cells, which are released, has

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,6 +40,38 @@ func TestUnknownLineOfAnotherCatalogGivesItsDayACaveat(t *testing.T) {
 		caveats := s.GetSummary().Caveats
 		if hasCaveat := len(caveats) == 1 && caveats[0].Kind == wire.Caveat_OUTDATED_CATALOG; hasCaveat != c.hasCaveat {
 			t.Errorf("%+v: the caveats are %v", c, caveats)
+		}
+	}
+}
+
+func TestRebuildWithANewerBundleKeepsTheCaveatOfANewCategory(t *testing.T) {
+	for _, c := range []struct{ isDamaged, hasNewBundle bool }{
+		{false, true}, {true, true}, {false, false}, {true, false},
+	} {
+		s := newTestStore(t)
+		sales := newSales("sale", 12, 9*time.Hour)
+		for index := range sales {
+			sales[index].Lines[0].Category = "added-category"
+		}
+		s.send(sales...)
+		s.advanceTo(32 * time.Hour)
+		s.advanceTo(33 * time.Hour)
+		files := s.disk.CopyFiles()
+		if c.hasNewBundle {
+			s.addCategory("added-category") // The copy has not seen it.
+		}
+		if c.isDamaged {
+			files[checkpointName][20] ^= 1
+			delete(files, releasedCopyName)
+		}
+		s.config.Rebuild = !c.isDamaged
+		s.replaceDisk(files)
+		s.syncCentral()
+		s.advanceTo(3 * oneDay)
+		hasCaveat := slices.ContainsFunc(s.GetSummary().Caveats,
+			func(caveat *wire.Caveat) bool { return caveat.Kind == wire.Caveat_OUTDATED_CATALOG })
+		if hasCaveat != c.hasNewBundle {
+			t.Errorf("%+v: the caveats are %v", c, s.GetSummary().Caveats)
 		}
 	}
 }

@@ -80,8 +80,8 @@ func (s *session) discardDerivedFiles() error {
 	case err == nil:
 		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
 		rebuilt.coverageState, rebuilt.Epoch = saved.state.coverageState, saved.state.Epoch
-		rebuilt.LostRanges, rebuilt.UnverifiedDays = saved.state.LostRanges, saved.state.UnverifiedDays
-		rebuilt.importState, rebuilt.DerivedDays = saved.state.importState, nil // The log gives those again.
+		rebuilt.LostRanges, rebuilt.caveatState = saved.state.LostRanges, saved.state.caveatState
+		rebuilt.Caveats, rebuilt.DerivedDays = nil, nil // The log and the cells give those again.
 	case !errors.Is(err, encoding.ErrDamaged):
 		return err
 	default:

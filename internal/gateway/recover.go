@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -304,7 +305,7 @@ func (e *engine) recoverDamagedLog(lost []txlog.Range, dropped daySet, lacksChec
 	base := e.summary
 	if lacksCheckpoint {
 		base, dropped, err = e.salvageDayFiles()
-		if err != nil {
+		if err := cmp.Or(err, e.markOutdatedLog()); err != nil {
 			return err
 		}
 	}
