@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/control"
+	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/encoding"
@@ -46,21 +48,44 @@ func writePath(path string, content any) error {
 }
 
 func (r *Register) readFile(name string, content any) {
-	r.readPath(filepath.Join(r.config.DataDirectory, name), content)
+	r.logReadError(readPath(filepath.Join(r.config.DataDirectory, name), content))
 }
 
-// readPath treats a damaged file as a missing one. That is an old disk, from which the node recovers anyway.
-func (r *Register) readPath(path string, content any) {
+// logReadError treats a damaged file as a missing one. That is an old disk, from which the node recovers anyway.
+func (r *Register) logReadError(err error) {
+	_ = r.logError("ignoring a file of the catalog's register", err)
+}
+
+// readPath leaves content unchanged if there is no file.
+func readPath(path string, content any) error {
 	data, err := os.ReadFile(path)
-	if err == nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil {
 		data, err = fileFormat.Decode(path, data)
 	}
-	if err == nil {
-		err = json.Unmarshal(data, content)
+	if err != nil {
+		return err
 	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		_ = r.logError("ignoring a file of the catalog's register", err)
+	return json.Unmarshal(data, content)
+}
+
+// readBundlePart returns nil unless an aggregator has saved a placement for the bundle's signed catalog.
+func readBundlePart(b *bundle.Bundle) (*unsignedPart, error) {
+	if b.GetInstalledDirectory() == "" || b.Snapshot == nil {
+		return nil, nil
 	}
+	var parts map[signed.Hash]*unsignedPart
+	err := readPath(filepath.Join(b.GetInstalledDirectory(), unsignedFile), &parts)
+	return parts[b.Snapshot.Digest()], err
+}
+
+// ListBundleShards returns the shards of the unsigned placement that an aggregator takes from b at its start, if any.
+func ListBundleShards(b *bundle.Bundle) []chain.Shard {
+	if part, _ := readBundlePart(b); part != nil { // The start ignores a damaged file too.
+		return part.Placement.Shards
+	}
+	return nil
 }
 
 // loadValue returns the later of the data directory's catalog and the bundle's, and saves it in the data directory.
@@ -101,15 +126,12 @@ func (r *Register) buildSavedValue(saved catalogfile.Content) (*Value, error) {
 
 // selectNewestPlacement returns newest with the last placement that the bundle or saved has recorded.
 func (r *Register) selectNewestPlacement(saved, newest *Value) (*Value, error) {
-	var parts map[signed.Hash]*unsignedPart
-	snapshot := r.config.Bundle.Snapshot
-	if directory := r.config.Bundle.GetInstalledDirectory(); directory != "" && snapshot != nil {
-		r.readPath(filepath.Join(directory, unsignedFile), &parts)
-	}
-	if len(parts) == 0 || parts[snapshot.Digest()] == nil {
+	part, err := readBundlePart(r.config.Bundle)
+	r.logReadError(err)
+	if part == nil {
 		return saved.keepLaterPlacement(newest)
 	}
-	bundled, err := newSignedValue(snapshot, parts[snapshot.Digest()])
+	bundled, err := newSignedValue(r.config.Bundle.Snapshot, part)
 	if err != nil {
 		return nil, err
 	}

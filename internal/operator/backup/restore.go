@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/clearing"
+	"github.com/storesum/storesum/internal/aggregator/register"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/bundle"
@@ -82,8 +83,10 @@ func (b *Backup) Restore(
 		return nil, err
 	}
 	defer os.RemoveAll(incompletePath)
+	repaired := register.ListBundleShards(bundle) // A repair that followed the backup may have moved shards here.
 	isHeld := func(shard chain.ShardCode) bool {
-		return slices.Contains(catalog.Placement.Shards[shard].ListMembers(), bundle.ID)
+		return slices.Contains(catalog.Placement.Shards[shard].ListMembers(), bundle.ID) ||
+			int(shard) < len(repaired) && slices.Contains(repaired[shard].ListMembers(), bundle.ID)
 	}
 	for _, store := range catalog.Stores {
 		if isHeld(store.Shard) {

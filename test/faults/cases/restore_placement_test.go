@@ -62,3 +62,18 @@ func TestLateBundleKeepsTheReplicasOfARestoredCluster(t *testing.T) {
 	f.requireNoError(down.Start())
 	f.requireRetiredAndTradingStores()
 }
+
+// The restore signs the backup's placement, in which only one of the present replicas holds the shards.
+func TestRestoreCopiesTheShardsOfTheBundlesPlacement(t *testing.T) {
+	f := startWithRetiredStore(t, 2)
+	backups := newBackupDirectory(f)
+	backups.createBackup()
+	f.runRepairs(2)
+	f.stopAggregators()
+	f.requireNoError(f.Aggregators[0].Wipe())
+	f.runClusterCommand("recover", "--backup", backups.path)
+	f.requireNoError(f.Aggregators[0].Start())
+	backups.restoreAggregators(f.Aggregators[2:]...)
+	f.waitForReplicas(f.Aggregators[4], 2, 3, 4)
+	f.requireRetiredAndTradingStores()
+}
