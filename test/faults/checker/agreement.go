@@ -39,7 +39,7 @@ func (s *session) compareTotals(ctx context.Context, lastDay int) error {
 		}
 		expectedRows[source.store.ID], versions[source.store.ID] = source.totals, reply.Version
 		expectedTotal.add(source.totals)
-		if !source.store.clearsGaps() {
+		if !source.store.clearsGaps() && !source.store.hasDoubts() { // Both have cleared days.
 			exactStoreIDs = append(exactStoreIDs, source.store.ID)
 		}
 	}

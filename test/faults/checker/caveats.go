@@ -29,7 +29,10 @@ func (m *storeModel) hasCaveatCause(state *storeState, caveat *wire.Caveat) bool
 	case wire.Caveat_UNALLOCATED_REPLAY:
 		return m.hasCauses(state, caveat, causeLostSales)
 	case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:
-		return true // A void or return that precedes its sale gets one, at any store.
+		// Only the doubts profile checks these, so that the other profiles' seeds keep their verdicts.
+		return m.store.isUnreliable() || !slices.ContainsFunc(m.catalog.Stores, (*catalogStore).hasDoubts) ||
+			m.mayBookNegativeRefund(state, caveat.GetKind(), int(caveat.GetFirst())) &&
+				m.mayBookNegativeRefund(state, caveat.GetKind(), int(caveat.GetLast()))
 	case wire.Caveat_OUTDATED_CATALOG:
 		return true // checkStatus does not accept it.
 	default:
@@ -51,4 +54,33 @@ func (m *storeModel) hasNegativeWeeklyRest(state *storeState, caveat *wire.Cavea
 func (m *storeModel) mayBookNegativeLine(state *storeState, day int) bool {
 	isNegative := func(group *lineGroup) bool { return group.negativeCents < 0 }
 	return state.isPostedLate(day) || slices.ContainsFunc(m.groupsByDay[day], isNegative)
+}
+
+// mayBookNegativeRefund reports whether day can have a caveat of kind in state. A refund that leaves as one total gets
+// one if its sale's day has negative sales, whatever its own lines are. A void or return that precedes its sale first
+// counts as unlinked, and is then reversed.
+func (m *storeModel) mayBookNegativeRefund(state *storeState, kind wire.Caveat_Kind, day int) bool {
+	for _, groups := range m.groupsByDay {
+		for _, group := range groups {
+			if !group.isTotal || group.sale == nil || !m.mayBookNegativeLine(state, group.sale.day) {
+				continue
+			}
+			if kind == wire.Caveat_NEGATIVE_REFUND && group.sale.day == day ||
+				kind == wire.Caveat_NEGATIVE_REFUND_PAID && group.day == day {
+				return true
+			}
+		}
+	}
+	return state.isPostedLate(day) || slices.ContainsFunc(m.Batches, func(sent *batch) bool {
+		batchDay, _ := m.store.getDayHour(sent.GatewayClock)
+		return batchDay == day && hasRefundBeforeItsSale(sent.Transactions)
+	})
+}
+
+func hasRefundBeforeItsSale(sent []transaction) bool {
+	namedIDs := map[string]bool{}
+	return slices.ContainsFunc(sent, func(entry transaction) bool {
+		namedIDs[entry.OriginalID] = namedIDs[entry.OriginalID] || entry.Lines != nil
+		return namedIDs[entry.ID]
+	})
 }

@@ -42,6 +42,7 @@ type storeRecord struct {
 	Causes              []cause
 	// ShutDays are the closure days on which the store did not trade.
 	ShutDays []int
+	Doubts   []*doubt `json:",omitempty"`
 }
 
 // resolution is a request that may end gaps: the control totals of a day, or a clearing.
@@ -98,6 +99,10 @@ func (h *History) Check(report *Report) {
 		} else {
 			model.matchWholeDays()
 			model.checkRefundsBySaleDate(reportedStates)
+		}
+		if store.hasDoubts() {
+			model.checkDoubts(reportedStates)
+			model.checkDecreases(reportedStates)
 		}
 		model.checkGapTransitions(reportedStates)
 		for _, state := range reportedStates {

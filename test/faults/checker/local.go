@@ -47,6 +47,8 @@ type LocalOptions struct {
 	HasRepair bool
 	// HasPair adds a store with two relays and a standby gateway; see pair.go.
 	HasPair bool
+	// HasDoubts adds that store with the inputs of doubt_inputs.go, and the checks of doubts.go.
+	HasDoubts bool
 }
 
 // localRun is a session on processes that the checker starts and injects faults into.
@@ -90,8 +92,9 @@ func recordLocalHistory(ctx context.Context, options LocalOptions) (*History, *R
 	if options.HasRepair {
 		enableRepair(clusterOptions.Chain)
 	}
+	options.HasPair = options.HasPair || options.HasDoubts
 	if options.HasPair {
-		addPairedStore(clusterOptions.Chain)
+		addPairedStore(clusterOptions.Chain, options.HasDoubts)
 	}
 	cluster, err := localcluster.New(ctx, clusterOptions)
 	if err != nil {

@@ -1,12 +1,13 @@
 package checker
 
-// A paired store has two machines, each with a relay and a gateway. Its till sends no replay and no control totals, so
-// only the lanes can end its flags.
+// A paired store has two machines, each with a relay and a gateway. Outside the doubts profile, its till sends no
+// replay and no control totals, so only the lanes can end its flags.
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -21,10 +22,14 @@ const (
 	maxPairFaultDuration = 3 * time.Second
 )
 
-func addPairedStore(file *chainfile.File) {
+func addPairedStore(file *chainfile.File, hasDoubts bool) {
+	attributes := map[string]string{"gateway": "unreliable", "recovery": "lanes"}
+	if hasDoubts {
+		attributes["inputs"] = "doubts"
+	}
 	file.Stores = append(file.Stores, chainfile.FileStore{
 		ID: "S6P", Region: "north", TimeZone: "UTC", TillsRetry: new(true), Lanes: localcluster.PairLanes,
-		Attributes: map[string]string{"gateway": "unreliable", "recovery": "lanes"},
+		Attributes: attributes,
 	})
 }
 
@@ -37,6 +42,10 @@ func (r *localRun) startPair(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if source.store.hasDoubts() {
+		source.doubtSource = &doubtSource{workload: source.workload}
+		source.doubtSource.random, source.doubtSource.idPrefix = rand.New(rand.NewPCG(r.seed, 1<<41)), "doubt"
+	}
 	for _, kind := range []string{causeLostSales, causeLostRefunds} { // A takeover can follow any delay.
 		source.addCause(cause{Kind: kind, AllowedDays: newDaySpan(0, 2*firstDay)})
 	}
@@ -46,10 +55,8 @@ func (r *localRun) startPair(ctx context.Context) (err error) {
 // recordPairedHour is recordHour for a paired store, of which either machine may be down.
 func (t *till) recordPairedHour(ctx context.Context, step int) error {
 	t.gateway.clock = t.getStepTime(step)
-	for _, machine := range t.pair.Machines { // A process that is down gets the time at its start.
-		clockContext, cancel := context.WithTimeout(ctx, t.session.stepInterval)
-		_ = machine.SetRelayClock(clockContext, t.gateway.clock)
-		cancel()
+	for _, machine := range t.pair.Machines {
+		t.setRelayClock(ctx, machine)
 	}
 	for _, machine := range t.pair.Machines {
 		if machine == t.stoppedMachine {
@@ -61,15 +68,17 @@ func (t *till) recordPairedHour(ctx context.Context, step int) error {
 	}
 	t.catalog = t.session.newestCatalog.Load()
 	t.corrector.catalog = t.catalog
-	next := &batch{SentAt: time.Now(), GatewayClock: t.gateway.clock, LateRequiredVersion: noVersion}
-	next.Transactions, _ = t.corrector.addCorrections(step, t.generateTransactions(step))
-	t.Batches = append(t.Batches, next)
-	t.applyConfirmedBatch(next)
+	sent, _ := t.corrector.addCorrections(step, t.generateTransactions(step))
+	t.addConfirmedBatch(sent)
 	index := t.random.IntN(len(t.pair.Machines))
-	return waitUntil(ctx, func() error {
+	err := waitUntil(ctx, func() error {
 		index = 1 - index
-		return t.postToRelay(ctx, t.pair.Machines[index], next.Transactions)
+		return t.postToRelay(ctx, t.pair.Machines[index], sent)
 	})
+	if err != nil || t.doubtSource == nil {
+		return err
+	}
+	return t.sendLineInput(ctx, step)
 }
 
 // setMachineClock precedes each delivery to the gateway of machine, which would reject sales over a day ahead of it.
@@ -77,8 +86,7 @@ func (t *till) setMachineClock(ctx context.Context, machine *localcluster.Machin
 	return waitUntil(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		version, err := machine.Gateway.SetClock(ctx, t.gateway.clock)
-		t.lastVersion.Store(max(version, t.lastVersion.Load()))
+		_, err := machine.Gateway.SetClock(ctx, t.gateway.clock)
 		return err
 	})
 }
@@ -93,15 +101,19 @@ func (t *till) resumeMachine(ctx context.Context, machine *localcluster.Machine)
 	return t.setMachineClock(ctx, machine)
 }
 
-func (t *till) postToRelay(ctx context.Context, machine *localcluster.Machine, sent []transaction) error {
+func (t *till) sendToRelay(ctx context.Context, machine *localcluster.Machine, body []byte, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, pairRequestTimeout)
 	defer cancel()
+	relay := newEndpoint(t.session.client, machine.Relay.ID, machine.TillAddress, machine.Gateway.POSToken)
+	return relay.sendRequest(ctx, http.MethodPost, "/v1/transactions", body, reply)
+}
+
+func (t *till) postToRelay(ctx context.Context, machine *localcluster.Machine, sent []transaction) error {
 	var reply struct {
 		Accepted, Duplicates, Copies int
 		Rejected                     []rejection
 	}
-	relay := newEndpoint(t.session.client, machine.Relay.ID, machine.TillAddress, machine.Gateway.POSToken)
-	if err := relay.sendRequest(ctx, http.MethodPost, "/v1/transactions", encodeTransactions(sent), &reply); err != nil {
+	if err := t.sendToRelay(ctx, machine, encodeTransactions(sent), &reply); err != nil {
 		return err
 	}
 	t.session.report.addEvents(fmt.Sprint("relay_batches_with_copies_", reply.Copies), 1)
@@ -126,10 +138,13 @@ func (t *till) setPairedClock(ctx context.Context, instant time.Time) error {
 	})
 }
 
-func listPairScenarios() (scenarios []scenario) {
+func listPairScenarios(store *catalogStore) (scenarios []scenario) {
 	for _, kind := range []string{"pair_pause", "pair_wipe", "pair_partition", "pair_rollback", "pair_kill"} {
 		run := func(ctx context.Context, t *till) error { return t.runPairFault(ctx, kind) }
 		scenarios = append(scenarios, scenario{kind, run})
+	}
+	if store.hasDoubts() {
+		return listDoubtScenarios(scenarios)
 	}
 	return scenarios
 }

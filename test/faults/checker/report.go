@@ -33,6 +33,8 @@ const (
 	checkBounds       = "bounds"
 	checkGaps         = "gaps"
 	checkUnverified   = "unverified"
+	checkDoubts       = "doubts"
+	checkDecreases    = "decreases"
 	checkCrash        = "crash"
 )
 

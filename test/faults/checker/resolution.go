@@ -88,7 +88,19 @@ func (t *till) sendControlTotals(ctx context.Context, startDay, lastDay int) err
 		return nil
 	}
 	t.session.faultLog.Println("control totals", t.store.ID, date(startDay), "to", date(lastDay))
-	totals := map[int]measures{}
+	totals := t.computeControlTotals(startDay, lastDay)
+	for day := startDay; day <= lastDay; day++ {
+		if err := t.closeDay(ctx, day, totals[day]); err != nil {
+			return err
+		}
+		t.session.report.addEvents("control_totals", 1)
+	}
+	return nil
+}
+
+// computeControlTotals returns the fields of each day from startDay through lastDay.
+func (t *till) computeControlTotals(startDay, lastDay int) map[int]map[string]int64 {
+	totals, fieldsByDay := map[int]measures{}, map[int]map[string]int64{}
 	for _, entry := range t.effects {
 		day, _ := t.store.getDayHour(entry.Time)
 		sum := totals[day]
@@ -111,12 +123,9 @@ func (t *till) sendControlTotals(ctx context.Context, startDay, lastDay int) err
 			}
 			fields["transaction_count"] = counts[day]
 		}
-		if err := t.closeDay(ctx, day, fields); err != nil {
-			return err
-		}
-		t.session.report.addEvents("control_totals", 1)
+		fieldsByDay[day] = fields
 	}
-	return nil
+	return fieldsByDay
 }
 
 func (t *till) closeDay(ctx context.Context, day int, controlTotals map[string]int64) error {

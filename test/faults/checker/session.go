@@ -152,7 +152,7 @@ func (s *session) startTill(ctx context.Context, source *till, scenarios []scena
 
 func (s *session) runTill(ctx context.Context, source *till, scenarios []scenario, scenarioIndex int) error {
 	if source.pair != nil {
-		scenarios = listPairScenarios()
+		scenarios = listPairScenarios(source.store)
 	}
 	for ; !s.isLoadStopped.Load(); scenarioIndex++ {
 		if err := source.runSteps(ctx, 1+source.random.IntN(3*hoursPerDay), source.gateway); err != nil {
@@ -266,6 +266,9 @@ func (s *session) requireProgress(ctx context.Context, excludedID string) bool {
 	versions := map[string]uint64{}
 	for _, source := range s.listAllTills() {
 		versions[source.store.ID] = source.lastVersion.Load()
+		if source.pair != nil { // A gateway that steps down can have a higher version than its peer ever reaches.
+			versions[source.store.ID] = s.network.capture.getAckedVersion(source.store.ID)
+		}
 	}
 	s.report.addEvents("progress_checks", 1)
 	return s.requireCondition(ctx, checkProgress, func() error {

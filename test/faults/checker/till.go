@@ -35,6 +35,7 @@ type till struct {
 	// pair is nil unless the store is paired. stoppedMachine is its paused or killed machine, or nil.
 	pair           *localcluster.Pair
 	stoppedMachine *localcluster.Machine
+	doubtSource    *doubtSource // Nil outside the doubts profile.
 	// completedStepCount and lastVersion are read by other goroutines.
 	completedStepCount atomic.Int64
 	lastVersion        atomic.Uint64
@@ -310,7 +311,7 @@ func (t *till) readCells(ctx context.Context, day int) error {
 func (t *till) settleThrough(ctx context.Context, lastDay int) error {
 	stepCount := (lastDay+1-firstDay)*hoursPerDay - t.getStep()
 	t.session.faultLog.Println("settle", t.store.ID, "after", stepCount, "more steps")
-	if err := t.runSteps(ctx, stepCount, t.gateway); err != nil {
+	if err := t.runFinalSteps(ctx, stepCount); err != nil {
 		return err
 	}
 	t.LastUnforcedVersion = t.gateway.version
@@ -322,6 +323,11 @@ func (t *till) settleThrough(ctx context.Context, lastDay int) error {
 
 // settleStore also ends the gaps through lastDay. The till must have sent everything.
 func (t *till) settleStore(ctx context.Context, firstReplayedDay, lastDay int) error {
+	if t.doubtSource != nil {
+		if err := t.settleDoubts(ctx, lastDay); err != nil {
+			return err
+		}
+	}
 	if err := t.requestVersion(ctx, t.gateway, http.MethodPost, "/v1/settle", nil); err != nil {
 		return err
 	}

@@ -63,6 +63,7 @@ func newLocalCommand() *cobra.Command {
 	flags.BoolVar(&options.HasSlowNodes, "slow-nodes", false, "add throttled aggregators, and slow links between them")
 	flags.BoolVar(&options.HasRepair, "repair", false, "add a spare, and use automatic repair for membership changes")
 	flags.BoolVar(&options.HasPair, "pair", false, "add a store with two relays and a standby gateway")
+	flags.BoolVar(&options.HasDoubts, "doubts", false, "like --pair, with bad lines, imports and wrong clocks")
 	flags.IntVar(&runCount, "runs", 4, "number of runs, each on a new cluster")
 	flags.IntVar(&parallelCount, "parallel", 4, "number of clusters at a time")
 	return command
