@@ -171,7 +171,8 @@ func (t *till) settleDoubts(ctx context.Context, lastDay int) error {
 		if err := errors.Join(err, statusErr); err != nil {
 			return err
 		}
-		if status.Unverified = nil; status.findFirstListedDay(lastDay) <= lastDay {
+		status.Unverified = nil
+		if status.findFirstListedDay(lastDay) <= lastDay {
 			t.addViolation(checkGaps, "has the status %+v after the evidence of each day through %s", status, date(lastDay))
 		}
 		return nil
