@@ -117,7 +117,9 @@ func buildRelayConfig(options relayOptions, storeBundle *bundle.Bundle) (config 
 }
 
 func runRelay(ctx context.Context, options relayOptions) (err error) {
-	storeBundle, err := bundle.Load(options.bundleDirectory)
+	// Only a signed catalog can replace the bundle's, and those that the gateways send are not.
+	signedCatalogDirectory := filepath.Join(options.dataDirectory, "bundle-catalog")
+	storeBundle, err := bundle.LoadForNode(options.bundleDirectory, signedCatalogDirectory)
 	if err != nil {
 		return err
 	}
@@ -142,6 +144,9 @@ func runRelay(ctx context.Context, options relayOptions) (err error) {
 	follower, err := followCatalog(options, storeBundle, node)
 	if err != nil {
 		return err
+	}
+	if err := storeBundle.Save(signedCatalogDirectory); err != nil { // A relay must start on a full disk.
+		config.Logger.Warn("the bundle's catalog has no copy in the data directory", "error", err)
 	}
 	sources := []func(context.Context) error{follower.Run}
 	if options.watch.Directory != "" {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 const relayChainFile = `
@@ -24,9 +23,6 @@ categories: [{id: milk, department: food}]
 `
 
 func TestRelayRestartsWithADamagedBundleCatalog(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the restart fails: .*is damaged`) {
-		return
-	}
 	requireNoError := func(err error) {
 		t.Helper()
 		if err != nil {

@@ -82,7 +82,7 @@ func (o *Outbox) writeStaged(shouldRoll bool) (entryCount int, err error) {
 	entries := o.tail[len(o.tail)-int(o.state.NextSequence-o.committedSequence):]
 	records, doubts := o.stagedAnnotations, o.state.Doubts
 	isEmpty := len(entries)+len(records) == 0 && !o.isStateChanged && !o.needsWholeState
-	shouldRoll = shouldRoll || o.log.NeedsSegment() || !isEmpty && o.isSegmentFull()
+	shouldRoll = shouldRoll || o.log.NeedsSegment() || !isEmpty && len(entries) == 0 && o.isSegmentFull()
 	var record []byte
 	if shouldRoll || o.needsWholeState || o.log.GetSegmentBytes() == 0 {
 		record, err = o.state.encodeRecord(kindState)
@@ -102,6 +102,7 @@ func (o *Outbox) writeStaged(shouldRoll bool) (entryCount int, err error) {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	o.refreshAllocatedEnd()
 	if err != nil {
 		o.needsWholeState, o.isDiskFull = true, vfs.IsFull(err)
 		return len(entries), err

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/storesum/storesum/internal/txlog"
+	"github.com/storesum/storesum/internal/vfs"
 )
 
 const (
@@ -14,6 +17,8 @@ const (
 	segmentDuration = 24 * time.Hour
 	// otherFileBytes bounds the header and the high-water mark.
 	otherFileBytes = 128
+	// The annotations and the growth of the state that share a commit with entries get 1/slackRatio of the padding.
+	slackRatio = 8
 )
 
 // SetRetention replaces Config.Retention.
@@ -37,24 +42,89 @@ func (o *Outbox) DeleteExpired() error {
 // hasSpace reports whether byteCount more bytes of entries, with the state record and the padding of a new segment,
 // keep the directory within Config.MaxBytes. It needs the mutex.
 func (o *Outbox) hasSpace(byteCount int64) bool {
-	return o.usedBytes+byteCount+o.wholeStateBytes+o.paddingBytes+otherFileBytes <= o.config.MaxBytes
+	return o.getNeededEnd(byteCount)-o.state.Start+o.paddingBytes+otherFileBytes <= o.config.MaxBytes
 }
 
 // makeSpace returns ErrFull unless byteCount more bytes of entries fit. It needs the mutex, and can release it.
 func (o *Outbox) makeSpace(byteCount int64) error {
 	// A new segment's state record, or another caller, can take the space that a deletion has freed.
-	for o.failure == nil && (o.isDiskFull || !o.hasSpace(byteCount)) {
-		start := o.state.Start
+	for o.failure == nil && (o.isDiskFull || !o.hasSpace(byteCount) || o.getNeededEnd(byteCount) > o.allocatedEnd) {
+		start, needsDeletion, gainSpace := o.state.Start, o.isDiskFull || !o.hasSpace(byteCount), o.allocateSpace
+		if needsDeletion {
+			gainSpace = o.deleteSegments
+		}
 		o.mutex.Unlock()
-		err := o.deleteSegments(byteCount)
+		err := gainSpace(byteCount)
 		o.mutex.Lock()
 		if err != nil {
 			return err
-		} else if o.state.Start == start && !o.hasSpace(byteCount) {
+		} else if needsDeletion && o.state.Start == start && !o.hasSpace(byteCount) {
 			return fmt.Errorf("%w: %d more bytes exceed its limit of %d", ErrFull, byteCount, o.config.MaxBytes)
 		}
 	}
 	return o.failure
+}
+
+// getNeededEnd estimates the log's end after the commit of byteCount more bytes of entries. It needs the mutex.
+func (o *Outbox) getNeededEnd(byteCount int64) txlog.Position {
+	return o.state.Start + o.usedBytes + byteCount + o.wholeStateBytes + o.paddingBytes/slackRatio
+}
+
+// allocateSpace takes the disk space for byteCount more bytes of entries. A full disk must refuse them before they are
+// staged, since a receiver can have them from then on.
+func (o *Outbox) allocateSpace(byteCount int64) error {
+	o.logMutex.Lock()
+	defer o.logMutex.Unlock()
+	for {
+		err := o.prepareSegment()
+		if err == nil {
+			err = o.extendSegment(byteCount)
+		}
+		if !errors.Is(err, ErrFull) || o.firstSequence == o.committedSequence || !o.freeDiskSpace(0) {
+			return err
+		}
+	}
+}
+
+// extendSegment needs logMutex.
+func (o *Outbox) extendSegment(byteCount int64) error {
+	o.mutex.Lock()
+	end, err := o.getNeededEnd(byteCount), o.failure
+	o.mutex.Unlock()
+	if err == nil {
+		err = o.log.Allocate(end)
+	}
+	o.mutex.Lock()
+	o.refreshAllocatedEnd()
+	o.mutex.Unlock()
+	if vfs.IsFull(err) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return o.setFailure(err)
+}
+
+// prepareSegment starts a segment if the last one can take no more entries. The staged ones go to the space that they
+// have in the last one. It needs logMutex.
+func (o *Outbox) prepareSegment() error {
+	for {
+		o.mutex.Lock()
+		isFull, hasEntries := o.isSegmentFull(), o.state.NextSequence > o.committedSequence
+		o.mutex.Unlock()
+		if !isFull && !o.log.NeedsSegment() && o.log.GetSegmentBytes() > 0 {
+			return nil
+		}
+		if err := o.commitStaged(isFull && !hasEntries); err != nil {
+			return err
+		}
+	}
+}
+
+// refreshAllocatedEnd needs both mutexes.
+func (o *Outbox) refreshAllocatedEnd() {
+	o.allocatedEnd = o.log.GetAllocatedEnd()
+	if o.isSegmentFull() {
+		o.allocatedEnd = 0
+	}
 }
 
 // deleteSegments deletes the oldest delivered segments while they have expired or neededBytes do not fit.

@@ -175,6 +175,27 @@ func (l *Log) Commit() error {
 	return nil
 }
 
+// GetAllocatedEnd returns the position up to which a commit overwrites allocated space.
+func (l *Log) GetAllocatedEnd() Position { return l.allocated }
+
+// Allocate extends the padding of the last segment, which must exist, to end. After an error, its size is unchanged.
+func (l *Log) Allocate(end Position) error {
+	if end <= l.allocated {
+		return nil
+	}
+	last := l.segments[len(l.segments)-1]
+	size, err := last.file.GetSize()
+	if err != nil {
+		return err
+	}
+	end += l.PaddingBytes - (end-last.start)%l.PaddingBytes
+	if _, err := last.file.WriteAt(make([]byte, end-l.allocated), l.allocated-last.start); err != nil {
+		return errors.Join(err, last.file.Truncate(size))
+	}
+	l.allocated = end
+	return nil
+}
+
 // Roll starts a new segment, which receives the buffered records.
 func (l *Log) Roll() error {
 	if l.needsReopen {

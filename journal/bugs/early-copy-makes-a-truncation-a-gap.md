@@ -6,6 +6,6 @@
 
 **Cause.** A copy counts only within a minute of the loss, and the documentation did not say so. It does now.
 
-**Why it is open.** A till can append between the last listing and the truncation. A copy that belongs to the rotation has those rows, and an earlier backup does not. Accepting a copy of any age would remove that flag from every directory that has a backup.
+**Why it is open.** A till can append between the last listing and the truncation. A copy that belongs to the rotation has those rows, and an earlier backup does not. Accepting a copy of any age would remove that flag from every directory that has a backup. Both listings and the copy are the same with and without such an append, and the truncation overwrites its modification time.
 
 **Test.** `watch.TestEarlyCopyOfAnIdleFileMakesNoGap`, marked as a known bug.

@@ -1,8 +1,9 @@
 # A forward clock step flags a lane (open)
 
 - **Found by** an author of the fixes of 0.6.0 (a model), by reading the new rule.
-- **Symptom.** A forward clock step of a minute or more at both relays makes its day `missing_lane`, although nothing is lost.
-- **Cause.** `isPause` takes a wall clock step of a minute or more for a suspension. No threshold fixes both this and a [short suspension](short-suspension-hides-refused-sales.md).
-- **Control.** The test passed once with this change: 45 s.
+- **Symptom.** A forward clock step of 30 s or more at both relays makes its day `missing_lane`, although nothing is lost.
+- **Cause.** `isPause` takes such a step for a suspension.
+- **Why no fix is possible.** In one history, both machines' clocks are two minutes slow, and NTP steps them forward. In the other, their host suspends both for two minutes, a till fails to post a sale, and NTP steps them after the resumption. The monotonic and boot clocks show no time in either, and no request arrives. While the store is offline, no outside clock has timed the interval. Only the second history lacks a sale.
+- **Failed attempt.** [A higher threshold](clock-step-makes-relay-downtime.md) only [hid the suspensions below it](short-suspension-hides-refused-sales.md).
 - **Method.** The clocks of a `synctest` bubble cannot diverge, so the test passes a wall clock step to `isPause` and applies its verdict.
 - **Test.** `relay.TestForwardClockStepOfBothRelaysFlagsNothing`, expected to fail.

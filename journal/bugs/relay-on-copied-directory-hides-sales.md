@@ -6,4 +6,7 @@
 - **Fix.** A directory that was restored file by file has another creation time. After a reboot, that is a loss from its last saved uptime.
 - **Considered.** Flagging a reboot if the peer confirmed sales during the absence, as a reviewer (a model) suggested. It flags every clean reboot in trading hours, and misses the tester's case, in which the peer confirmed none. A gateway's cursor: the gateway that such a relay can reach is on its own machine, and returns to the snapshot with it.
 - **What remains.** A snapshot of the whole disk keeps the creation time. If the relay reached neither its peer nor a gateway since, then every disk and message equals that of a history in which it was switched off. A rule that flags it flags that history too.
+- **Failed attempt.** Flagging the absence after every reboot passes the marked test, and fails `relay.TestRollingRestartIsNoDowntime` and `relay.TestShutdownAndPowerLossOfBothMachinesAreNoLoss`: each night and each clean takeover would be a gap.
+- **Not built.** Refusing sales after a boot until the peer has saved the new incarnation. The snapshot would then be noticed, but a survivor that reboots beside a dead peer would refuse every sale, and a relay without a peer or an offline till has no witness at all.
+- **Files that are overwritten in place.** `cp -a` keeps the creation and modification times, and changes only the inode's change time. So does the `chown -R` that many containers run at each start.
 - **Test.** `relay.TestNoClaimCoversARefusedOrLostLine`. `relay.TestRebootOnADiskSnapshotFlagsTheLostSale` is expected to fail.

@@ -17,8 +17,6 @@ const (
 	outagesAnnotation = "outages"
 	// minPause is the shortest time without progress that is an outage.
 	minPause = 30 * time.Second
-	// minClockStep is the shortest forward step of the wall clock that counts as a suspension, as for a gateway.
-	minClockStep = time.Minute
 	// refusalMargin precedes a refusal, so that it overlaps the peer's refusal of the same batch.
 	refusalMargin = 10 * time.Second
 )
@@ -56,7 +54,7 @@ func newOutageTracker(queue *outbox.Outbox, hasPeer bool, lastDowntime downtime)
 // isPause takes the progress of three clocks. The monotonic one stands still in a suspended machine. So can the boot
 // time in a virtual one, whose suspension then looks like a correction of the wall clock.
 func isPause(monotonic, boot, wall time.Duration) bool {
-	return max(monotonic, boot) >= minPause || wall >= minClockStep
+	return max(monotonic, boot, wall) >= minPause
 }
 
 // detectPause needs the mutex.

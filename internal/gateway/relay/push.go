@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
@@ -30,6 +31,8 @@ type push struct {
 	LateConfirmations map[uint64]outbox.LateConfirmation `json:"late_confirmations,omitempty"`
 	// IsEarly makes Entries one batch out of order. The push then has no other effect. Version 1 must not get one.
 	IsEarly bool `json:"is_early,omitempty"`
+	// ClosingDay, unless it is 0, asks for the delivery of that day's watched receipts, and for nothing else.
+	ClosingDay cell.Day `json:"closing_day,omitzero"`
 	// Recovery is set if the receiver is not known to be reconciled, and with Entries has all of the sender's outbox.
 	Recovery *recovery `json:"recovery,omitempty"`
 }
@@ -42,6 +45,8 @@ type pushReply struct {
 	// State is nil until the receiver is reconciled.
 	State    *peerState `json:"state,omitempty"`
 	HasLease bool       `json:"has_lease"`
+	// HasFileSource is that of the receiver's Config.
+	HasFileSource bool `json:"has_file_source,omitempty"`
 	// IsReplicated means that the sender has every transaction that the receiver has confirmed.
 	IsReplicated bool `json:"is_replicated"`
 	// Time is outbox.Outbox.GetSharedTime, for a sender that reaches no gateway.

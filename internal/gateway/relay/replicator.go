@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/relay/lease"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
@@ -51,6 +52,8 @@ type replicator struct {
 	peerRestarted chan struct{}
 	// onChange is called when the result of getReplication may have changed.
 	onChange func()
+	// deliverDay serves push.ClosingDay.
+	deliverDay func(cell.Day) error
 	// peerConfirmations is the last push.LateConfirmations that the peer has saved. Only run uses it.
 	peerConfirmations map[uint64]outbox.LateConfirmation
 
@@ -68,6 +71,7 @@ type replicator struct {
 	peerVector         outbox.Vector
 	replicatedSequence uint64
 	isPeerReconciled   bool
+	hasPeerFileSource  bool
 	// No confirmed entry from singleCopySequence on lacks its second copy.
 	singleCopySequence uint64
 	// progressed is closed and replaced when replicatedSequence rises.
@@ -88,6 +92,7 @@ func newReplicator(relay *Relay, lastDowntime downtime, openedAt time.Time) (*re
 		openedAt: openedAt, peerRestarted: make(chan struct{}, 1), watermark: relay.watermark, outages: relay.outages,
 		early: early, wasIsolated: string(queue.GetAnnotations()[isolationAnnotation]) == "true",
 		onChange:         func() { relay.sender.Wake() },
+		deliverDay:       relay.deliverDay,
 		getStagedThrough: func() time.Time { return relay.sender.GetStagedThrough() },
 	}
 	if saved := queue.GetAnnotations()[peerAnnotation]; saved != nil {
@@ -242,7 +247,7 @@ func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, i
 			r.lastSeen.WitnessedStart, needsCommit = outbox.Cursor{Incarnation: reply.Incarnation}, true
 		}
 	}
-	r.replicatedSequence, r.isPeerReconciled = end, reply.State != nil
+	r.replicatedSequence, r.isPeerReconciled, r.hasPeerFileSource = end, reply.State != nil, reply.HasFileSource
 	r.grantor.IsDegraded = r.grantor.IsDegraded && !isDrained
 	close(r.progressed)
 	r.progressed = make(chan struct{})
@@ -281,13 +286,15 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	}
 	if request.IsEarly {
 		return r.receiveEarly(request)
+	} else if request.ClosingDay != 0 {
+		return reply, r.deliverDay(request.ClosingDay)
 	}
 	savedIncarnation, err := r.outbox.UseIncarnation()
 	if err != nil {
 		return reply, err
 	}
 	reply.Version, reply.Incarnation, reply.Uptime = peerVersion, r.outbox.GetIncarnation(), time.Since(r.openedAt)
-	reply.Time = r.outbox.GetSharedTime()
+	reply.Time, reply.HasFileSource = r.outbox.GetSharedTime(), r.config.HasFileSource
 	stagedThrough := r.getStagedThrough().Truncate(time.Minute)
 	if request.ReceiverIncarnation != reply.Incarnation {
 		reply.Vector, request.Entries, request.Recovery = r.outbox.GetVector(), nil, nil

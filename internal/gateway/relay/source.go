@@ -4,11 +4,16 @@ package relay
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"path"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/lane"
+	"github.com/storesum/storesum/internal/refusal"
 )
 
 type sourceStatus struct {
@@ -56,10 +61,53 @@ func (r *Relay) StageAnnotation(name string, value []byte) { r.outbox.StageAnnot
 // SetSourceFlush makes each close of a day wait for flushDay. It precedes Run.
 func (r *Relay) SetSourceFlush(flushDay func(context.Context, cell.Day) error) { r.flushDay = flushDay }
 
-// flushSource takes the day from the path of a close. The gateway refuses a malformed one.
+// flushSource waits for the watched files of both relays. It takes the day from the path of a close. The gateway
+// refuses a malformed one.
 func (r *Relay) flushSource(ctx context.Context, closePath string) error {
-	if day, err := cell.ParseDay(path.Base(path.Dir(closePath))); err == nil && r.flushDay != nil {
-		return r.flushDay(ctx, day)
+	var group errgroup.Group
+	day, err := cell.ParseDay(path.Base(path.Dir(closePath)))
+	if err == nil && r.flushDay != nil {
+		group.Go(func() error { return r.flushDay(ctx, day) })
+	}
+	if err == nil && r.replicator != nil {
+		group.Go(func() error { return r.replicator.flushPeerSource(ctx, day) })
+	}
+	return group.Wait()
+}
+
+// flushPeerSource does not wait for an unreachable peer, whose lane is missing until it has delivered its receipts.
+func (r *replicator) flushPeerSource(ctx context.Context, day cell.Day) error {
+	r.mutex.Lock()
+	isNeeded := r.hasPeerFileSource && r.lastError == nil
+	r.mutex.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, pushTimeout+closeTimeout)
+	defer cancel()
+	request := push{Lane: r.config.Lane, Proof: r.config.computePeerProof(), Store: r.outbox.GetStore(), ClosingDay: day}
+	body, err := request.encodeBody()
+	if err == nil {
+		err = r.config.Peer.Call(ctx, http.MethodPost, PeerPath, body, &pushReply{})
+	}
+	if err != nil {
+		return fmt.Errorf("deliver the peer's watched receipts: %w", err)
+	}
+	return nil
+}
+
+// deliverDay returns once a gateway has the receipts of day that the watched files have.
+func (r *Relay) deliverDay(day cell.Day) (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	if r.flushDay != nil {
+		err = r.flushDay(ctx, day)
+	}
+	if err == nil {
+		err = r.sender.Flush(ctx)
+	}
+	if err != nil {
+		return refusal.New(refusal.Unavailable, "%v", err)
 	}
 	return nil
 }

@@ -20,9 +20,6 @@ func (r *Relay) reportWallClockStep(step time.Duration) {
 }
 
 func TestShortSuspensionOfAVirtualMachineFlagsTheRefusedSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, "every lane covers line 0-0") {
-		return
-	}
 	runClaimStore(t, 1, false, func(s *claimStore) {
 		synctest.Wait()
 		start, relay := time.Now(), s.machines[0].relay.Load()
