@@ -65,14 +65,12 @@ func (n *Node) CheckCatalogComplete() error {
 
 // ConfirmCatalog reports whether the catalog has every edit that was acknowledged before the call. If only a newer
 // catalog prevents that, it waits for it, as a query does.
-func (n *Node) ConfirmCatalog(ctx context.Context) bool { return n.confirmCatalog(ctx, n.queueUpdate) }
-
-func (n *Node) confirmCatalog(ctx context.Context, queueUpdate func(func())) bool {
+func (n *Node) ConfirmCatalog(ctx context.Context) bool {
 	const timeout = 2 * time.Second
 	type result struct{ isConfirmed, expectsCatalog bool }
 	for deadline := time.Now().Add(timeout); ; {
 		results := make(chan result, 1)
-		queueUpdate(func() {
+		n.queueUpdate(func() {
 			n.core.ConfirmCatalog(func(isConfirmed bool) { results <- result{isConfirmed, n.core.ExpectsCatalog()} })
 		})
 		select {

@@ -46,6 +46,9 @@ type gatewaySession struct {
 	// wasCatalogCurrent delivers whether that of the last hello response was, and is nil before the first. The sending
 	// goroutine owns it.
 	wasCatalogCurrent <-chan bool
+	// unconfirmedRequest waits for the confirmation with the number requestCount. The core's goroutine owns both.
+	unconfirmedRequest *wire.GatewayMessage
+	requestCount       uint64
 }
 
 type syncServer struct {
@@ -90,9 +93,12 @@ func (s *gatewaySession) receiveRequests() error {
 	coreSession := replica.NewSession(s.store, s.queueReply)
 	n.sessions.addSession(s)
 	defer n.sessions.removeSession(s)
-	defer n.queueGatewayUpdate(func() { n.core.CloseSession(coreSession) })
+	defer n.queueGatewayUpdate(func() {
+		s.unconfirmedRequest = nil
+		n.core.CloseSession(coreSession)
+	})
 	s.recordHello(s.hello.Load())
-	for !s.isRevoked() {
+	for !s.isRevoked() && s.ctx.Err() == nil {
 		request, err := s.receiveRequest()
 		if err != nil {
 			return err
@@ -100,17 +106,8 @@ func (s *gatewaySession) receiveRequests() error {
 		if request == nil {
 			continue
 		}
-		s.startPendingTimer(request.RequestId)
-		// A shard's quorum need not know of the gateway's revocation, or of the categories that its push must have.
-		if !n.confirmCatalog(s.ctx, n.queueGatewayUpdate) {
-			s.queueReply(buildUnconfirmedRefusal(request.RequestId))
-			continue
-		}
-		if refusal, err := s.buildCatalogRefusal(request); err != nil {
-			return err
-		} else if refusal != nil {
-			s.queueHelloResponse() // The gateway gets the catalog before the refusal, even if no broadcast has reached it.
-			s.queueReply(refusal)
+		active := n.active.Load()
+		if s.refuseOutdatedRequest(request) {
 			continue
 		}
 		if request.GetRestore() != nil {
@@ -119,11 +116,8 @@ func (s *gatewaySession) receiveRequests() error {
 				continue
 			}
 		}
-		n.queueGatewayUpdate(func() {
-			if !s.isRevoked() {
-				n.core.HandleGatewayMessage(coreSession, request)
-			}
-		})
+		s.startPendingTimer(request.RequestId)
+		n.queueGatewayUpdate(func() { s.confirmRequest(coreSession, request, active) })
 	}
 	return errRevoked
 }

@@ -5,8 +5,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/storesum/storesum/internal/wire"
 )
 
 // A gateway takes each hello response after the first as proof that, at the previous one, the chain had no catalog that
@@ -15,11 +13,6 @@ import (
 const unconfirmedMessage = "the aggregator reaches no majority, so its catalog may be outdated"
 
 var errCatalogUnconfirmed = status.Error(codes.Unavailable, unconfirmedMessage)
-
-func buildUnconfirmedRefusal(requestID uint64) *wire.AggregatorMessage {
-	refusal := &wire.Refusal{Reason: wire.Refusal_UNAVAILABLE, Message: unconfirmedMessage}
-	return &wire.AggregatorMessage{RequestId: requestID, Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}}
-}
 
 // startHelloConfirmation checks active in the background, so that no hello response waits for a round trip.
 func (s *gatewaySession) startHelloConfirmation(active *activeCatalog) {

@@ -122,12 +122,18 @@ func (n *Node) canExpectConfirmation() bool {
 
 func (n *Node) advanceConfirmations() {
 	n.recoverCatalog()
-	// They end in the order of their start, and a probe that is new enough for the last one serves them all.
+	n.finishConfirmations()
+	if len(n.confirmations) > 0 { // A probe that is new enough for the last one serves them all.
+		n.probeMembers(n.confirmations[len(n.confirmations)-1].minProbeID)
+	}
+}
+
+// finishConfirmations ends them in the order of their start.
+func (n *Node) finishConfirmations() {
 	for len(n.confirmations) > 0 {
 		check := n.confirmations[0]
 		isConfirmed, age := n.isCatalogConfirmed(check.minProbeID), n.GetTime()-check.startedAt
 		if !isConfirmed && age < barrierTimeout && (age < noQuorumTimeout || n.canExpectConfirmation()) {
-			n.probeMembers(n.confirmations[len(n.confirmations)-1].minProbeID)
 			return
 		}
 		n.confirmations[0], n.confirmations = readinessCheck{}, n.confirmations[1:]

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
@@ -96,7 +97,7 @@ func TestInvalidHandBackChangesNothing(t *testing.T) {
 			return wrapUpdate(bytes.ReplaceAll(lost.ForStore(0).BuildUpdate(nil).Encode(), []byte(before), []byte(after)))
 		}
 		for expected, fragment := range map[string]*wire.Fragment{
-			"over the limit":          {Id: 1, Size: 16<<20 + 1},
+			"over the limit":          {Id: 1, Size: chain.MaxCatalogBytes + 1},
 			"decode catalog":          wrapUpdate([]byte("{")),
 			"not signed by the chain": editUpdate(`"revision":2`, `"revision":3`),
 			"no signed header covers": editUpdate("category-7", "category-x"),
