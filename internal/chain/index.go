@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,6 +17,8 @@ type Index struct {
 	Categories  map[string]cell.Product // Includes retired categories, whose history can still be queried.
 	// UnknownCategory is the product of the category UnknownID.
 	UnknownCategory cell.Product
+	// GetCategoryHash returns a hash, in hexadecimal, of all that determines which category a name or an id resolves to.
+	GetCategoryHash func() string
 
 	products []Product
 }
@@ -44,6 +47,7 @@ func NewIndex(catalog *Catalog) *Index {
 		}
 	}
 	index.UnknownCategory = index.Categories[UnknownID]
+	index.GetCategoryHash = sync.OnceValue(index.hashCategories)
 	return index
 }
 
@@ -56,11 +60,10 @@ func (i *Index) ResolveCategory(id string) cell.Product {
 	return i.UnknownCategory
 }
 
-// HashCategories returns a hash, in hexadecimal, of all that determines which category a name or an id resolves to.
-// Outboxes store it, so it must not change between releases.
-func (c *Catalog) HashCategories() string {
+// hashCategories must not change between releases, since outboxes store its result.
+func (i *Index) hashCategories() string {
 	hash := xxh3.New()
-	for _, product := range c.Products {
+	for _, product := range i.products {
 		if product.IsCategory() {
 			fmt.Fprintf(hash, "%q%q%t", product.ID, product.Name, product.Retired)
 		}

@@ -87,7 +87,7 @@ func (e *engine) hasUnknownLine(r *link.Record) bool {
 // markOutdatedRecord gives every category a caveat on the day of r, if r has an "unknown" line whose name a relay has
 // looked up in other categories than the gateway's. categoryHash is that of pos.Transaction.
 func (e *engine) markOutdatedRecord(r *link.Record, categoryHash string) {
-	if categoryHash != "" && e.lacksCategoryCaveat(r) && categoryHash != e.catalog.HashCategories() {
+	if categoryHash != "" && categoryHash != e.index.GetCategoryHash() && e.lacksCategoryCaveat(r) {
 		e.addCategoryCaveat(r.Day)
 	}
 }

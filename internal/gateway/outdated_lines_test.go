@@ -7,12 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestUnknownLineOfAnotherCatalogGivesItsDayACaveat(t *testing.T) {
-	ownHash := getTestCatalog().HashCategories()
+	ownHash := chain.NewIndex(getTestCatalog()).GetCategoryHash()
 	for _, c := range []struct {
 		category, hash string
 		hasCaveat      bool
@@ -72,6 +73,41 @@ func TestRebuildWithANewerBundleKeepsTheCaveatOfANewCategory(t *testing.T) {
 			func(caveat *wire.Caveat) bool { return caveat.Kind == wire.Caveat_OUTDATED_CATALOG })
 		if hasCaveat != c.hasNewBundle {
 			t.Errorf("%+v: the caveats are %v", c, s.GetSummary().Caveats)
+		}
+	}
+}
+
+func TestReplayUnderOtherCategoriesGivesOnlyUnreleasedDaysACaveat(t *testing.T) {
+	for _, isReleased := range []bool{false, true} {
+		s := newTestStore(t)
+		sales := newSales("sale", 12, 0)
+		for index := range sales {
+			sales[index].Lines[0].Category = "Fresh Bread"
+		}
+		sendSales := func() {
+			lines := encodeLines(t, sales)
+			for index := range lines {
+				lines[index].CategoryHash = chain.NewIndex(getTestCatalog()).GetCategoryHash()
+			}
+			_, err := s.Ingest(lines, false)
+			s.requireNoError(err)
+			s.advanceTo(32 * time.Hour)
+			s.closeWithTotals(0, 1200, 0, 12)
+		}
+		if isReleased {
+			sendSales()
+		}
+		s.syncCentral()
+		s.config.Catalog = getTestCatalog().Clone()
+		s.config.Catalog.Revision++
+		s.config.Catalog.Products = append(s.config.Catalog.Products,
+			chain.Product{Named: chain.Named{ID: "bread", Name: "Fresh Bread"}})
+		s.replaceDisk(nil)
+		s.syncCentral()
+		sendSales()
+		s.settle()
+		if days := s.engine.listCaveatDays(wire.Caveat_OUTDATED_CATALOG); (len(days) == 0) != isReleased {
+			t.Errorf("isReleased=%t: the days of the caveat are %v", isReleased, days)
 		}
 	}
 }

@@ -49,7 +49,7 @@ type JournalReceipt struct {
 	FileLine, RowCount int
 
 	records []journalRecord
-	// categoryHash is that of a catalog that may be outdated, or empty.
+	// categoryHash is that of the catalog in which its categories were looked up.
 	categoryHash string
 	// isTentative is set if later rows can change its amounts. It waits while the file grows, and each read returns it.
 	isTentative bool
@@ -92,8 +92,6 @@ type JournalRequest struct {
 	StepBytes int64
 	// IsLegacy makes MayGrow what it was in release 0.5.0, which read a file whole, and knew only the lanes in ids.
 	IsLegacy bool
-	// IsCatalogUnconfirmed is set if a gateway may have a later catalog than Options.Catalog.
-	IsCatalogUnconfirmed bool
 }
 
 // ReadJournal reads the whole records that follow request.Position in input, which is at the start of the file.
@@ -139,9 +137,6 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 	}
 	i.rejectImplausibleDates(request.Now, true)
 	journal.Receipts, journal.HasPartialRecord = i.listJournalReceipts(p, request.Now), p.hasPartialRecord || w.isCut
-	if request.IsCatalogUnconfirmed {
-		journal.setCategoryHash(request.Catalog.HashCategories())
-	}
 	if p.mayGrow || p.source.Rows != nil && request.State == JournalIdle && !request.OpenSince.IsZero() {
 		markGrowingReceipts(journal.Receipts, request.IsLegacy)
 		for index, r := range journal.Receipts {
@@ -217,6 +212,8 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 			added.records = append(added.records, p.findRecord(line))
 			added.isTentative = added.isTentative || isTentative[line]
 		}
+		// A watcher keeps the fingerprint by which it recognizes the repeat for only a few days longer.
+		added.isTentative = added.isTentative && added.Time.After(now.AddDate(0, 0, -3*i.Catalog.CorrectionWindowDays))
 		slices.SortFunc(added.records, func(a, b journalRecord) int { return a.start - b.start })
 		added.Lane, added.RowCount = cmp.Or(added.records[0].Lane, receipt.ParseID(added.ID).Lane), len(lines)
 		receipts = append(receipts, added)
@@ -232,7 +229,7 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 		if e.IsReceipt() {
 			added.Number, added.PossibleTimes = receipt.ParseID(e.ID).Number, e.ListPossibleTimes()
 			added.MayBeRounded = !e.Source.HasExactNumber && receipt.IsPossiblyRounded(added.Number)
-			added.IsPredecessor = e.IsPredecessor
+			added.IsPredecessor, added.categoryHash = e.IsPredecessor, i.Index.GetCategoryHash()
 		}
 		addReceipt(added, e.FileLines)
 	}

@@ -17,12 +17,6 @@ import (
 // MarkDerivedID returns line, a JSON object of a JournalReceipt, with the statement that a mapping has derived its id.
 func MarkDerivedID(line []byte) []byte { return slices.Concat([]byte(`{"derived_id":true,`), line[1:]) }
 
-func (j *Journal) setCategoryHash(categoryHash string) {
-	for index := range j.Receipts {
-		j.Receipts[index].categoryHash = categoryHash
-	}
-}
-
 // MarkLines returns the lines of r, which is not rejected, with what a gateway must know about how a mapping has
 // derived their ids and categories.
 func (r *JournalReceipt) MarkLines() [][]byte {
@@ -31,9 +25,7 @@ func (r *JournalReceipt) MarkLines() [][]byte {
 		if index == 0 && mapping.GetBaseID(r.ID) != "" { // It would pass for a later part of another receipt.
 			lines[index] = slices.Concat([]byte(`{"starts_receipt":true,`), lines[index][1:])
 		}
-		if r.categoryHash != "" {
-			lines[index] = slices.Concat([]byte(`{"category_hash":"`+r.categoryHash+`",`), lines[index][1:])
-		}
+		lines[index] = slices.Concat([]byte(`{"category_hash":"`+r.categoryHash+`",`), lines[index][1:])
 		lines[index] = MarkDerivedID(lines[index])
 	}
 	return lines

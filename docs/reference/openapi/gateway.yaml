@@ -572,7 +572,7 @@ components:
         currency: {type: string, description: "ISO 4217, in any letter case. One that differs from the chain file's is invalid."}
         derived_id: {type: boolean, description: "Set by a relay whose mapping has derived the id. An imported receipt with another lane or number is then a copy of it only with the same second, or shopper and lines."}
         starts_receipt: {type: boolean, description: "Set by a relay on a receipt such as 105/2, which is no part of 105. It is saved as 105/2~ if the two have one time."}
-        category_hash: {type: string, description: "Set by a relay that has resolved category names while no gateway replied. If the gateway has other categories, an unknown line makes its day's results by product inexact."}
+        category_hash: {type: string, description: "Set by a relay that has looked up category names. If the gateway has other categories, an unknown line makes its day's results by product inexact."}
         shopper:
           type: string
           description: A loyalty id or a payment token of at most 1,024 bytes, in any letter case. Only its keyed hash is stored.

@@ -62,8 +62,8 @@ type Transaction struct {
 	HasDerivedID bool `json:"-"`
 	// StartsReceipt is set if such an ID is a receipt's own, although it has the form of a later part's.
 	StartsReceipt bool `json:"-"`
-	// CategoryHash, unless it is empty, is chain.Catalog.HashCategories of a catalog that may have been outdated, with
-	// which a relay has resolved the names of the categories.
+	// CategoryHash, unless it is empty, is chain.Index.GetCategoryHash of the catalog in which a relay has looked up
+	// the names of the categories.
 	CategoryHash string `json:"-"`
 	// itemsHash is hashItems(Items), or 0 if not computed. Parse sets it, since it runs outside the gateway's lock.
 	itemsHash uint64

@@ -46,8 +46,8 @@ func (f *CatalogFollower) GetCatalog() *chain.Catalog {
 }
 
 // Refresh asks the gateways for a later catalog, and returns the latest. If none replies, it returns that of the last
-// reply, without isCurrent. It fails if there has been no reply, or the last one is not installed.
-func (f *CatalogFollower) Refresh(ctx context.Context) (catalog *chain.Catalog, isCurrent bool, err error) {
+// reply, as an offline gateway uses its own. It fails if there has been no reply, or the last one is not installed.
+func (f *CatalogFollower) Refresh(ctx context.Context) (*chain.Catalog, error) {
 	encoded, err := f.fetchSuccessor(ctx)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -56,9 +56,9 @@ func (f *CatalogFollower) Refresh(ctx context.Context) (catalog *chain.Catalog, 
 		f.isConfirmed = err == nil
 	}
 	if !f.isConfirmed {
-		return nil, false, fmt.Errorf("read the gateway's catalog: %w", err)
+		return nil, fmt.Errorf("read the gateway's catalog: %w", err)
 	}
-	return f.catalog, err == nil, nil
+	return f.catalog, nil
 }
 
 // fetchSuccessor returns the first reply, so that a gateway that hangs delays nothing. Only an active one replies.
@@ -111,7 +111,7 @@ func (f *CatalogFollower) installSuccessor(encoded []byte) error {
 // Run refreshes the catalog until ctx ends. The relay's status already shows a gateway that does not reply.
 func (f *CatalogFollower) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		_, _, _ = f.Refresh(ctx)
+		_, _ = f.Refresh(ctx)
 		select {
 		case <-time.After(catalogInterval):
 		case <-ctx.Done():

@@ -39,14 +39,11 @@ func TestFollowerSavesTheLatestCatalogAndNeedsOneReply(t *testing.T) {
 		}
 		gateway, changeCount := &catalogGateway{}, start
 		follower.Gateways, follower.OnChange = []outbox.Gateway{gateway}, func(*chain.Catalog) { changeCount++ }
-		if _, _, err := follower.Refresh(t.Context()); err == nil {
+		if _, err := follower.Refresh(t.Context()); err == nil {
 			t.Error("Refresh returned a catalog that no gateway has confirmed")
 		}
 		for _, gateway.catalog = range []*chain.Catalog{later, nil, installed} {
-			catalog, isCurrent, err := follower.Refresh(t.Context())
-			if hasReplied := gateway.catalog != nil; isCurrent != hasReplied {
-				t.Errorf("isCurrent is %t, expected %t", isCurrent, hasReplied)
-			}
+			catalog, err := follower.Refresh(t.Context())
 			if err != nil || !slices.Equal(catalog.RevokedSerials, later.RevokedSerials) || changeCount != 1 {
 				t.Fatalf("Refresh returned %v after %d changes, expected revision 2", err, changeCount)
 			}

@@ -3,20 +3,24 @@ package watch
 import (
 	"testing"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/pos"
 )
 
-func TestLineNamesACatalogThatNoGatewayHasJustConfirmed(t *testing.T) {
+func TestLineNamesTheCategoriesWithWhichItWasRead(t *testing.T) {
 	runWatcher(t, func(f *fixture) {
-		f.isGatewayDown.Store(true)
+		firstHash, edited := chain.NewIndex(f.catalog).GetCategoryHash(), f.catalog.Clone()
+		edited.Revision++
+		edited.Products[chain.NewIndex(edited).Categories["bread"]].Name = "Fresh Bread"
+		f.mutex.Lock()
+		f.catalog = edited
+		f.mutex.Unlock()
+		f.appendText("copy", f.readText("journal"))
 		f.requireSaved(idleTimeout, "2:100", true)
-		f.isGatewayDown.Store(false)
-		f.appendText("copy", f.readText("journal")+formatRows(3))
-		f.requireSaved(idleTimeout, "3:100", true)
-		for index, expected := range []string{"", f.catalog.HashCategories(), ""} {
-			transaction, err := pos.Parse(f.lines[index])
-			if err != nil || transaction.CategoryHash != expected {
-				t.Errorf("%s has the error %v, or not the category_hash %q", f.lines[index], err, expected)
+		for index, line := range f.lines {
+			transaction, err := pos.Parse(line)
+			if err != nil || transaction.CategoryHash == "" || (transaction.CategoryHash == firstHash) != (index == 0) {
+				t.Errorf("%s has the error %v, or the wrong category_hash; the first catalog's is %s", line, err, firstHash)
 			}
 		}
 	})

@@ -155,7 +155,6 @@ func (w *Watcher) readJournal(
 		journal, err = importer.ReadJournal(ctx, input, importer.JournalRequest{
 			Options: w.Options, Path: file.Status.Name, Position: file.Position, Now: w.state.StoreTime,
 			State: state.JournalState, OpenSince: state.openSince, StepBytes: w.stepBytes, IsLegacy: isLegacy,
-			IsCatalogUnconfirmed: !w.isCatalogCurrent,
 		})
 		if info, statError := handle.Stat(); statError == nil && info.Size() < size {
 			return fs.ErrNotExist // It has been truncated since the listing.

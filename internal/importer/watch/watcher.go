@@ -52,9 +52,8 @@ type Config struct {
 	IdleTimeout time.Duration
 	Options     importer.Options
 	Logger      *slog.Logger
-	// RefreshCatalog returns the catalog that replaces Options.Catalog, and whether a gateway has just confirmed it.
-	// No file is read while it fails.
-	RefreshCatalog func(context.Context) (catalog *chain.Catalog, isCurrent bool, err error)
+	// RefreshCatalog returns the catalog that replaces Options.Catalog. No file is read while it fails.
+	RefreshCatalog func(context.Context) (*chain.Catalog, error)
 
 	// stepBytes is that of importer.JournalRequest.
 	stepBytes int64
@@ -85,8 +84,6 @@ type Watcher struct {
 	closeRequest   atomic.Pointer[closeRequest]
 	// prunedDay is the UTC day on which old fingerprints were last deleted.
 	prunedDay cell.Day
-	// isCatalogCurrent is the last result of RefreshCatalog.
-	isCatalogCurrent bool
 }
 
 // New checks config, and stops the claims of sink until the first poll. Each poll checks the mapping, which can name a
@@ -157,11 +154,11 @@ func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore 
 	if err := w.saveState(false); err != nil {
 		return false, err
 	}
-	catalog, isCurrent, err := w.RefreshCatalog(ctx)
+	catalog, err := w.RefreshCatalog(ctx)
 	if err != nil {
 		return false, err
 	}
-	w.Options.Catalog, w.isCatalogCurrent = catalog, isCurrent
+	w.Options.Catalog = catalog
 	if _, err := mapping.NewSettings(catalog, w.Options.Mapping); err != nil {
 		return false, err
 	}

@@ -49,7 +49,6 @@ type fixture struct {
 	stop                      func()
 	clockLead                 atomic.Int64
 	readThrough               atomic.Pointer[time.Time]
-	isGatewayDown             atomic.Bool
 	idleTimeout               time.Duration
 	stepBytes                 int64
 	openLimit                 int
@@ -72,7 +71,7 @@ type fixture struct {
 	isCrashed  bool
 }
 
-func (f *fixture) getCatalog(ctx context.Context) (*chain.Catalog, bool, error) {
+func (f *fixture) getCatalog(ctx context.Context) (*chain.Catalog, error) {
 	f.mutex.Lock()
 	catalog, delay, err := f.catalog, f.catalogDelay, f.catalogError
 	f.mutex.Unlock()
@@ -80,7 +79,7 @@ func (f *fixture) getCatalog(ctx context.Context) (*chain.Catalog, bool, error) 
 	case <-time.After(delay):
 	case <-ctx.Done():
 	}
-	return catalog, !f.isGatewayDown.Load(), cmp.Or(err, ctx.Err())
+	return catalog, cmp.Or(err, ctx.Err())
 }
 
 func (f *fixture) setCatalogFault(delay time.Duration, err error) {
