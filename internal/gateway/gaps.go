@@ -233,7 +233,13 @@ func (g *Gateway) ClearGaps(first, last cell.Day) (uint64, error) {
 			return err
 		}
 		days := cell.DayRange{First: first, Last: last}
-		e.clearGaps(days)
+		// An unproven day can have a correction that only the next run releases. Listing only those that have one would
+		// show a negative sale.
+		for day := range e.clearGaps(days).iterateDays {
+			if !e.state.Recovery.IsProven(day) {
+				e.builder.withholding.add(day, day)
+			}
+		}
 		e.rejected.clearDays(days)
 		e.listLateDays()
 		return nil
