@@ -21,10 +21,9 @@ func (r *localRun) editCatalog(ctx context.Context) error {
 		return err
 	}
 	previousRevision := max(previous.Revision, r.revisionLog.getAckedRevision())
+	// A repair, and an edit while a member is excluded, commit revisions that no output directory has.
 	for _, member := range r.members {
-		if r.options.HasRepair { // A repair commits revisions that no output directory has.
-			previousRevision = max(previousRevision, r.answerLog.getNewestRevision(member.ID))
-		}
+		previousRevision = max(previousRevision, r.answerLog.getNewestRevision(member.ID))
 	}
 	kind, target := r.editStoresOrProducts()
 	if err := writeChainFile(r.cluster.ChainPath, r.cluster.Chain); err != nil {
