@@ -92,7 +92,8 @@ func (d *Directory) writeBundles(nodes []pki.Node, now time.Time, shouldReissue 
 	return d.WritePreparedBundles(bundles)
 }
 
-// PrepareBundles issues the certificates that WriteBundles would under catalog, so that catalog can list them.
+// PrepareBundles issues the certificates that WriteBundles would under catalog, so that catalog can list them. A store
+// that is purged in the cached catalog, and listed in catalog, is readmitted.
 func (d *Directory) PrepareBundles(catalog *chain.Catalog, nodes []pki.Node) ([]PreparedBundle, error) {
 	return d.prepareBundles(catalog, nodes, time.Now(), false)
 }
@@ -111,11 +112,12 @@ func (d *Directory) prepareBundles(
 		return nil, err
 	}
 	isRevoked := d.listRevokedNodes(catalog)
+	isRequested := func(bundle *PreparedBundle) bool { return shouldReissue || d.isRelisted(bundle.store) }
 	err = runParallel(bundles, func(bundle *PreparedBundle) error {
-		if isRevoked[bundle.node] && !shouldReissue {
+		if isRevoked[bundle.node] && !isRequested(bundle) {
 			return nil
 		}
-		return d.issueCredentials(catalog, bundle, now, shouldReissue)
+		return d.issueCredentials(catalog, bundle, now, isRequested(bundle))
 	})
 	if err != nil {
 		return nil, err
@@ -130,6 +132,15 @@ func (d *Directory) prepareBundles(
 		err = d.authority.recordIssued(issued)
 	}
 	return bundles, err
+}
+
+// isRelisted reports whether store, which may be nil, is in the chain file although the cached catalog has purged it.
+func (d *Directory) isRelisted(store *chain.Store) bool {
+	if store == nil || store.Removed || d.Catalog == nil {
+		return false
+	}
+	cached := d.Catalog.GetStore(store.Code)
+	return cached != nil && cached.Retirement.IsPurged
 }
 
 func (d *Directory) issueCredentials(

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/bundle"
@@ -69,7 +68,6 @@ func (o *Operator) applyFile(
 	if err != nil {
 		return err
 	}
-	var relisted []pki.Node
 	err = o.commitEdit(ctx, func(current *record, next *chain.Catalog) ([]pki.Node, error) {
 		file, err := readFile()
 		if err != nil {
@@ -79,7 +77,7 @@ func (o *Operator) applyFile(
 		if err != nil {
 			return nil, err
 		}
-		*next, relisted = *compiled, listRelistedStores(current.Catalog, compiled)
+		*next = *compiled
 		o.markRemovedSales(ctx, next)
 		o.retireRevokedStores(ctx, next)
 		if err := adjust(file, next); err != nil {
@@ -89,12 +87,6 @@ func (o *Operator) applyFile(
 	})
 	if _, fileErr := readFile(); err != nil {
 		return cmp.Or(fileErr, err)
-	}
-	if len(relisted) > 0 {
-		if err := o.directory.ReissueBundles(relisted, time.Now()); err != nil {
-			return err
-		}
-		o.publishCertificates(ctx)
 	}
 	return o.directory.MarkApplied()
 }

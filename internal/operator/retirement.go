@@ -45,16 +45,6 @@ func (o *Operator) addCertificates(next *chain.Catalog) {
 	}
 }
 
-// listRelistedStores returns the purged stores that next lists again. They need new certificates.
-func listRelistedStores(installed, next *chain.Catalog) (nodes []pki.Node) {
-	for code, store := range installed.Stores {
-		if store.Retirement.IsPurged && !next.Stores[code].Removed {
-			nodes = append(nodes, pki.Node{ID: store.ID})
-		}
-	}
-	return nodes
-}
-
 // markRemovedSales sets HasHistory of each removed store that has sales. Earlier releases have removed and purged
 // stores whose gateways could still send some. If the query fails, the next apply repeats it.
 func (o *Operator) markRemovedSales(ctx context.Context, next *chain.Catalog) {
