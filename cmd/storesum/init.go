@@ -24,7 +24,15 @@ func init() {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "wrote revision %d to %s (aggregators: %d, stores: %d, shards: %d)\n",
 				catalog.Revision, outputDirectory, len(catalog.Aggregators), len(catalog.Stores), len(catalog.Placement.Shards))
-			return nil
+			directory, err := bundle.OpenDirectory(outputDirectory)
+			if err != nil {
+				return err
+			}
+			if directory.HasUnpublishedCertificates() {
+				fmt.Fprintln(command.ErrOrStderr(), "warning: only this copy of the output directory can revoke the new "+
+					"certificates, until it runs storesum cluster apply")
+			}
+			return directory.Close()
 		},
 	}
 	addChainFlag(command, &chainFilePath)

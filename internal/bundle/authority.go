@@ -36,6 +36,9 @@ type authority struct {
 type issuedList struct {
 	Format       int            `json:"format"`
 	Certificates []pki.Identity `json:"certificates"`
+	// ImplicitSerials has the certificates that were issued only because a bundle lacked a usable one. The operator has
+	// not asked for them, so they readmit no node. It may omit those that a catalog lists.
+	ImplicitSerials []string `json:"implicit_serials,omitempty"`
 }
 
 func createAuthority(directory, chainID string) error {
@@ -80,27 +83,31 @@ func loadAuthority(directory string) (*authority, error) {
 		return nil, err
 	}
 	a := &authority{Credential: root, directory: directory, roots: pki.BuildPool(root.Leaf)}
-	a.issued.Certificates, err = ReadIssued(filepath.Join(directory, issuedFile))
+	a.issued, err = readIssuedList(filepath.Join(directory, issuedFile))
 	return a, err
 }
 
 // ReadIssued returns the certificates in a copy of the output directory's list, oldest first.
 func ReadIssued(path string) ([]pki.Identity, error) {
+	issued, err := readIssuedList(path)
+	return issued.Certificates, err
+}
+
+func readIssuedList(path string) (issued issuedList, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return issuedList{}, err
 	}
-	var issued issuedList
 	err = json.Unmarshal(data, &issued)
 	if err != nil || issued.Format != issuedFormat {
-		return nil, fmt.Errorf("%s is not a certificate list of format %d", path, issuedFormat)
+		return issuedList{}, fmt.Errorf("%s is not a certificate list of format %d", path, issuedFormat)
 	}
-	return issued.Certificates, nil
+	return issued, nil
 }
 
 // recordIssued precedes any other write of a new certificate, so that each can be revoked.
 func (a *authority) recordIssued(identities []pki.Identity) error {
-	a.issued = issuedList{Format: issuedFormat, Certificates: append(a.issued.Certificates, identities...)}
+	a.issued.Format, a.issued.Certificates = issuedFormat, append(a.issued.Certificates, identities...)
 	data, err := json.Marshal(a.issued)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
@@ -77,12 +78,47 @@ func (d *Directory) saveApplied(content catalogfile.Content) error {
 	return vfs.ReplaceFile(filepath.Join(d.path, appliedCatalogFile), data)
 }
 
-// AddCertificates appends to catalog.Certificates those that only this copy of the directory knows.
-func (d *Directory) AddCertificates(catalog *chain.Catalog) {
+func indexSerials(catalog *chain.Catalog) map[string]bool {
 	isListed := make(map[string]bool, len(catalog.Certificates))
 	for _, certificate := range catalog.Certificates {
 		isListed[certificate.Serial] = true
 	}
+	return isListed
+}
+
+// listUnpublishedSerials returns the implicit certificates that catalog does not list.
+func (d *Directory) listUnpublishedSerials(catalog *chain.Catalog) []string {
+	isListed := indexSerials(catalog)
+	return slices.DeleteFunc(slices.Clone(d.authority.issued.ImplicitSerials),
+		func(serial string) bool { return isListed[serial] })
+}
+
+// ListMissedSerials returns the unpublished implicit certificates of each node whose others catalog has all revoked.
+// A revoked node gets none, so they were issued in ignorance of that revocation, which must cover them.
+func (d *Directory) ListMissedSerials(catalog *chain.Catalog) (serials []string) {
+	isUnpublished := map[string]bool{}
+	for _, serial := range d.listUnpublishedSerials(catalog) {
+		isUnpublished[serial] = true
+	}
+	issued := d.authority.issued.Certificates
+	others := slices.DeleteFunc(slices.Clone(issued), func(i pki.Identity) bool { return isUnpublished[i.Serial] })
+	isRevoked := ListRevokedNodes(others, catalog.RevokedSerials)
+	for _, identity := range issued {
+		if isUnpublished[identity.Serial] && isRevoked[identity.GetNode()] {
+			serials = append(serials, identity.Serial)
+		}
+	}
+	return serials
+}
+
+// HasUnpublishedCertificates reports whether a repair of the bundles has issued any that the signed catalog lacks.
+func (d *Directory) HasUnpublishedCertificates() bool {
+	return d.Snapshot != nil && len(d.listUnpublishedSerials(d.Catalog)) > 0
+}
+
+// AddCertificates appends to catalog.Certificates those that only this copy of the directory knows.
+func (d *Directory) AddCertificates(catalog *chain.Catalog) {
+	isListed := indexSerials(catalog)
 	for _, issued := range d.authority.issued.Certificates {
 		if !isListed[issued.Serial] {
 			catalog.Certificates = append(catalog.Certificates,

@@ -123,12 +123,18 @@ func (d *Directory) prepareBundles(
 		return nil, err
 	}
 	var issued []pki.Identity
+	var implicitSerials []string
 	for _, bundle := range bundles {
 		for _, created := range bundle.credentials {
-			issued = append(issued, describeIssued(bundle.node, created))
+			identity := describeIssued(bundle.node, created)
+			issued = append(issued, identity)
+			if !isRequested(&bundle) {
+				implicitSerials = append(implicitSerials, identity.Serial)
+			}
 		}
 	}
 	if len(issued) > 0 {
+		d.authority.issued.ImplicitSerials = append(d.listUnpublishedSerials(catalog), implicitSerials...)
 		err = d.authority.recordIssued(issued)
 	}
 	return bundles, err

@@ -30,6 +30,7 @@ func renewRetirement(next *chain.Catalog, store *chain.Store) {
 // valid one, and renews that of a store with a new one that is already revoked.
 func (o *Operator) addCertificates(next *chain.Catalog) {
 	listedCount, hasNewCertificate := len(next.Certificates), map[pki.Node]bool{}
+	revokeSerials(next, o.directory.ListMissedSerials(next)...)
 	o.directory.AddCertificates(next)
 	for _, certificate := range next.Certificates[listedCount:] {
 		hasNewCertificate[pki.Node{IsAggregator: certificate.IsAggregator, ID: certificate.ID}] = true

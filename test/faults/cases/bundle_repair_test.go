@@ -3,6 +3,7 @@ package cases
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/storesum/storesum/internal/bundle"
@@ -34,10 +35,33 @@ func TestRerunOfAnInterruptedRelistingIssuesACertificate(t *testing.T) {
 
 	f.applyChain()
 	loaded := f.loadBundle(relisted.BundleDirectory)
-	if loaded.IsRevoked(f.readCommittedCatalog().RevokedSerials) {
+	if loaded.GetIdentity().IsRevoked(f.readCommittedCatalog().RevokedSerials) {
 		t.Fatal("the bundle of the relisted store has a revoked certificate")
 	}
 	f.requireNoError(relisted.Restart(f.ctx))
 	relisted.recordHours(1)
 	relisted.waitUntilAcked()
+}
+
+func TestInitInAnotherCopyReadmitsNoRevokedStore(t *testing.T) {
+	f, retired := startTradingStore(t, getTime(1, 7))
+	backups, secondOutput := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory)
+	secondBundle := filepath.Join(secondOutput, "stores", retired.ID)
+	f.requireNoError(os.RemoveAll(secondBundle))
+	f.writeChainFile()
+	output := f.runCommand("init", "--chain", f.ChainPath, "--output-dir", secondOutput)
+	if !strings.Contains(output, "only this copy") {
+		t.Errorf("init does not report its unpublished certificate:\n%s", output)
+	}
+	retired.Kill()
+	f.runClusterCommand("revoke", "--store", retired.ID)
+
+	f.runCommand("cluster", "add-token", "ann", "--chain-dir", secondOutput)
+	catalog := f.loadBundle(filepath.Join(secondOutput, "aggregators", f.Aggregators[0].ID)).Catalog
+	if !f.loadBundle(secondBundle).GetIdentity().IsRevoked(catalog.RevokedSerials) || !catalog.Stores[0].IsRetired() {
+		t.Fatal("the other copy's edit has readmitted the store")
+	}
+	backups.createBackup()
+	backups.restoreAggregators(f.Aggregators...)
+	retired.requireDaySales(0)
 }
