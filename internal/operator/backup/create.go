@@ -45,7 +45,9 @@ type Result struct {
 	FetchedBytes int64
 	// lostStores have data in the backup that the chain lacks.
 	lostStores []chain.StoreCode
-	source     *source
+	// restoredStores are unavailable, because their central state may be older than an earlier answer.
+	restoredStores []chain.StoreCode
+	source         *source
 }
 
 // Create adds a backup to options.Directory. It returns a Result with no error, or with ErrChainLostData; the backup
@@ -90,6 +92,11 @@ func Create(ctx context.Context, options Options) (*Result, error) {
 	result.Path = filepath.Join(options.Directory, name)
 	if err := errors.Join(directory.Rename(incompleteName, name), directory.Sync()); err != nil {
 		return nil, err
+	}
+	if len(result.restoredStores) > 0 {
+		options.Logger.Warn("this backup may lack acked sales of stores that have not reconnected since a restore or a "+
+			"loss; a restore from it keeps them unavailable, so back up again once their gateways have synced",
+			"stores", formatStores(result.Catalog, result.restoredStores))
 	}
 	if len(result.lostStores) > 0 {
 		return result, fmt.Errorf("%w: the previous backup has a newer state of %s, or history that they lack, which this "+
@@ -195,6 +202,9 @@ func writeBackup(
 		if isLost {
 			expectedVersion = previousState.Version
 			result.Stores[store], result.lostStores = previousState, append(result.lostStores, store)
+		}
+		if f.restoredEpochs[store] != 0 {
+			result.restoredStores = append(result.restoredStores, store)
 		}
 		if summary.GetVersion() < expectedVersion {
 			damagedStores = append(damagedStores, store)
