@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/bundle"
@@ -73,7 +74,7 @@ func (o *Operator) applyFile(
 		if err != nil {
 			return nil, err
 		}
-		compiled, err := compileFile(file, chainFilePath, current)
+		compiled, err := o.compileFile(file, chainFilePath, current)
 		if err != nil {
 			return nil, err
 		}
@@ -111,7 +112,7 @@ func (o *Operator) PreviewChanges(ctx context.Context, chainFilePath string) err
 	if err != nil {
 		return err
 	}
-	next, err := compileFile(file, chainFilePath, current)
+	next, err := o.compileFile(file, chainFilePath, current)
 	if err != nil {
 		return err
 	}
@@ -129,7 +130,7 @@ func (o *Operator) PreviewChanges(ctx context.Context, chainFilePath string) err
 }
 
 // compileFile allocates no code while a gateway may hand back a store or category that the chain file lists.
-func compileFile(file *chainfile.File, path string, current *record) (*chain.Catalog, error) {
+func (o *Operator) compileFile(file *chainfile.File, path string, current *record) (*chain.Catalog, error) {
 	if len(current.state.Unmerged) > 0 {
 		return nil, fmt.Errorf("nothing was changed: %w", signed.ErrFork)
 	}
@@ -143,7 +144,21 @@ func compileFile(file *chainfile.File, path string, current *record) (*chain.Cat
 			"gateway, or pass its catalog.json to storesum cluster recover --catalog. If both are lost, run storesum "+
 			"cluster purge-store", next.Stores[len(current.Catalog.Stores)].ID, ids)
 	}
+	o.setDefaultBoundsFrom(current, next)
 	return next, nil
+}
+
+// setDefaultBoundsFrom withdraws the bounds of every day that has begun, in a chain that is older than signed catalogs.
+// Nothing records whether its gateways have always reported their negative parts. An edit without a quorum may change
+// only addresses, so the next one sets it.
+func (o *Operator) setDefaultBoundsFrom(current *record, next *chain.Catalog) {
+	if next.BoundsFrom != 0 || !current.state.IsCommitted || current.Snapshot != nil && !current.Snapshot.BeganUnsigned() {
+		return
+	}
+	next.BoundsFrom = cell.GetDay(time.Now().UTC()) + 2 // A store's date can be one day ahead of UTC.
+	o.printLine("the chain began before 0.5.0 and has no bounds_from, so days before %s get no bounds. Set it to the "+
+		"day after the last gateway of 0.3.0 or earlier was upgraded or, if none ever ran, to the chain's first day",
+		next.BoundsFrom)
 }
 
 // reviewChanges reports what next changes, and refuses an unconfirmed removal or overwrite.

@@ -232,6 +232,9 @@ func (f *fixture) tradeAndCompare(stepCount int) {
 // applyChainFile runs cluster apply with the current f.Chain.
 func (f *fixture) applyChainFile(binary string) {
 	f.t.Helper()
+	if binary == clustertest.GetBinary(f.t) { // The default would withdraw the bounds that the tests check.
+		f.Chain.BoundsFrom = firstDay.String()
+	}
 	content, err := yaml.Marshal(f.Chain)
 	requireNoError(f.t, errors.Join(err, os.WriteFile(f.ChainPath, content, 0o600)))
 	f.runCommand(binary, "cluster", "apply", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory)

@@ -97,7 +97,7 @@ func (c *compiler) compileSettings() {
 	}
 	catalog.LateWindowHours, catalog.SignIn = file.LateWindowHours, file.SignIn
 	catalog.Currency, catalog.CurrencyDecimals = strings.ToUpper(file.Currency), file.CurrencyDecimals
-	catalog.BoundsFrom = *cmp.Or(parseOptionalDay(file.BoundsFrom), new(cell.Day))
+	catalog.BoundsFrom = *cmp.Or(parseOptionalDay(file.BoundsFrom), &catalog.BoundsFrom)
 	catalog.Fiscal = chain.FiscalCalendar{
 		Pattern:       file.FiscalCalendar.Pattern,
 		EndMonthIndex: max(0, file.FiscalCalendar.YearEndMonth-1),
