@@ -4,9 +4,11 @@ package gateway
 // cells, so the balance also reverses whatever that release had booked wrongly.
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -16,6 +18,8 @@ type quarantine struct {
 	Horizon int64 `json:"horizon"`
 	// Counted sums the adopted cells and the excess of the replays.
 	Counted dailyTotals `json:"counted"`
+	// Held sums the replayed transactions.
+	Held dailyTotals `json:"held,omitempty"`
 	// IntactDays are those of which the log had exactly the adopted sums.
 	IntactDays daySet          `json:"intact_days"`
 	Quarantine quarantineRange `json:"exposure"`
@@ -28,6 +32,9 @@ func (e *engine) upgradeRecovery() {
 		return isFlagCaveat(c.Kind) && c.Kind != wire.Caveat_UNVERIFIED
 	})
 	e.state.Caveats = slices.DeleteFunc(e.state.Caveats, func(c caveatDays) bool { return isFlagCaveat(c.Kind) })
+	if held != nil {
+		e.addReplayCaveats(held)
+	}
 	switch {
 	case held == nil && isUnfinished:
 		e.state.Quarantine = &quarantine{}
@@ -39,8 +46,39 @@ func (e *engine) upgradeRecovery() {
 		for day := range held.Counted {
 			e.state.Deleted.add(day, dayTotals{})
 		}
+		if len(held.listDays(func(t dayTotals) bool { return !t.Paid.IsZero() })) > 0 {
+			e.revokeVerification(e.listDaysRevisableAtQuarantine())
+		}
 		e.state.Quarantine = nil
 	}
+}
+
+// listDays returns the days whose replayed transactions match.
+func (q *quarantine) listDays(matches func(dayTotals) bool) (days daySet) {
+	for day, totals := range q.Held {
+		if matches(totals) {
+			days.add(day, day)
+		}
+	}
+	return days
+}
+
+// addReplayCaveats marks each day with replayed sales, since the state does not say on which of them the replay
+// exceeded the cells. That excess has no hour or category.
+func (e *engine) addReplayCaveats(held *quarantine) {
+	if days := held.listDays(func(t dayTotals) bool { return !t.Sales.IsEmpty() }); len(days) > 0 {
+		caveat := privacy.Caveat{Kind: wire.Caveat_UNALLOCATED_REPLAY, IsUnconditional: true}
+		e.state.Caveats = e.state.Caveats.join(caveatDays{caveat, days})
+	}
+}
+
+// revokeVerification makes days unverified until new control totals arrive. It keeps each mismatch.
+func (e *engine) revokeVerification(days daySet) {
+	e.state.UnverifiedDays.addAll(days)
+	e.state.VerifiedDays.removeAll(days)
+	maps.DeleteFunc(e.state.ControlTotals, func(day cell.Day, _ ControlTotals) bool {
+		return days.contains(day) && !e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].contains(day)
+	})
 }
 
 // isWholeDespiteQuarantine reports whether this adoption is an upgrade, and the log has all of day.
