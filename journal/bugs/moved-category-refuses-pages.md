@@ -16,6 +16,6 @@
 | No rebuild, unless a cohort lacks products | 233, and 96 in a second run |
 
 These are single runs on a shared machine. In the last one, every refusal came while `cluster apply` ran, and the node's CPU time afterward was the same as before.
-The cause of that burst is not known. A rename has none. A start and a change of a store's hours still discard the group.
+The cause of that burst is not known. A rename has none. A start still builds the group anew. A change of a store's hours [no longer does](changed-hours-discard-sums.md).
 
-**Tests.** `sums.TestGroupFollowsMovedProducts`, `query.TestGroupsOutliveMovedCategories`. `query.TestGroupsOutliveAChangeOfAStoresHours` is marked as expected to fail.
+**Tests.** `sums.TestGroupFollowsMovedProducts`, `query.TestGroupsOutliveMovedCategories`.

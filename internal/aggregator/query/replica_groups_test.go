@@ -10,7 +10,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/chainfile"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestGroupsAreBuiltDuringContinuousPublications(t *testing.T) {
@@ -118,21 +117,36 @@ func TestGroupsOutliveMovedCategories(t *testing.T) {
 
 // Without a group, scans take several times as long until the rebuild ends, so a busy node refuses pages.
 func TestGroupsOutliveAChangeOfAStoresHours(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the group is outdated`) {
-		return
-	}
-	g := newGeneratorWithNodes(t, 2, 1)
-	g.publishHistory()
-	g.rebuildSums(0)
-	g.changeCatalog(func(c *chain.Catalog) {
-		rules := c.Stores[0].Calendar
-		later := rules[len(rules)-1]
-		later.From, later.TimeZone = g.last+30, "Pacific/Honolulu"
-		c.Stores[0].Calendar = append(slices.Clone(rules), later)
-	})
-	g.nodes[0].AdvanceSums()
-	g.nodes[0].advanceGroups()
-	if g.nodes[0].getGroups()[0].IsOutdated() {
-		t.Error("the group is outdated")
+	for _, seed := range []uint64{2, 4, 7} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			g := newGeneratorWithNodes(t, seed, 1)
+			g.publishHistory()
+			g.rebuildSums(0)
+			node := g.nodes[0]
+			group := node.getGroups()[0]
+			for code, daysAhead := range []cell.Day{30, 4, 3, 4} {
+				g.changeCatalog(func(c *chain.Catalog) {
+					rules := c.Stores[code].Calendar
+					later := rules[len(rules)-1]
+					later.From, later.TimeZone = g.last+daysAhead, "Pacific/Honolulu"
+					if daysAhead >= 4 { // The earlier days have cells.
+						later.StartHour = (later.StartHour + code) % 6
+					}
+					c.Stores[code].Calendar = append(slices.Clone(rules), later)
+				})
+				g.publishChanges(false)
+				for _, groupBy := range [][]string{{"category"}, {"day"}, {"hour"}, {"region"}, nil} {
+					g.checkQuery(g.drawQuery())
+					g.checkQuery(&model.Query{
+						From: (g.last - 6).String(), To: g.last.String(), CompareDays: 7, GroupBy: groupBy, Bounds: true,
+					})
+				}
+				node.advanceGroups()
+				if group.IsOutdated() {
+					t.Fatalf("the group is outdated after the change of store %d", code)
+				}
+			}
+		})
 	}
 }

@@ -123,7 +123,8 @@ func (f *changeFinder) close() {
 func (f *changeFinder) appendChanges(output *sourceChanges, older, newer position, sign int64) error {
 	if older.shard != newer.shard || !slices.Equal(older.hidden, newer.hidden) ||
 		len(older.Schema.Stores) < len(f.memberships) || older.Schema.Columns.GetCount() < f.group.columns.GetCount() ||
-		older.Schema != newer.Schema && !newer.extendsSchema(older.Snapshot, f.sources[0].days) {
+		len(newer.Schema.Stores) < len(f.memberships) ||
+		older.Schema != newer.Schema && !newer.Schema.Columns.keepsNumbers(older.Schema.Columns) {
 		return errUnknownChanges
 	}
 	if !newer.Schema.Columns.extends(older.Schema.Columns) {
@@ -177,7 +178,8 @@ func (f *changeFinder) appendPairChanges() {
 	if length := SlotCount * f.older.Schema.Columns.listAll().Width; len(f.vector.Sums[0]) != length {
 		f.vector.Reset(block.AllMeasures, length)
 	}
-	for day, changed := range newer.listChangedPairs(older, f.sources[0].days) {
+	changedHours := f.newer.listChangedHours(f.older.Snapshot, f.sources[0].days)
+	for day, changed := range newer.listChangedPairs(older, f.sources[0].days, changedHours) {
 		batches := map[pairChange]Bitmap{}
 		for store := range changed.IterateStores {
 			if store >= len(f.memberships) {

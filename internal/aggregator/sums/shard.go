@@ -223,6 +223,9 @@ func (s *Snapshot) resetOutdatedPeriods(old *Schema, changes map[cell.Day]storag
 		isOutdated := !s.Schema.Columns.canRead(old.Columns) ||
 			hasNewProducts && (b == nil || b.HasUnknownProducts || p.hasUnknownProducts)
 		for day := p.first; day < p.first+PeriodDays && !isOutdated; day++ {
+			if _, isChanged := changes[day]; !isChanged && !s.Cells.HasDay(day) { // Only cells depend on a day's start.
+				continue
+			}
 			for store, calendar := range old.Calendars[:min(len(old.Calendars), len(s.Schema.Calendars))] {
 				isOutdated = isOutdated || calendar.GetStartHour(day) != s.Schema.Calendars[store].GetStartHour(day)
 			}
