@@ -110,6 +110,7 @@ func (e *Endpoint) sendRequest(
 		request.Header = header
 	}
 	request.Header.Set("Authorization", e.authorization)
+	request.Header.Set("User-Agent", "storesum-client")
 	// Every endpoint is idempotent. A nil value is not sent, and lets net/http resend on a stale connection.
 	request.Header["Idempotency-Key"] = nil
 	response, err := e.transport.RoundTrip(request)

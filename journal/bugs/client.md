@@ -10,7 +10,7 @@
 - **Cause.** The gateway omits both fields for such a caller, and the client could not tell it from one on another machine.
 - **Fix.** The reply has `local_token_directory`, and `GetTotals` then returns an error that names it. `verify` calls `GetReleasedTotals`.
 - **Cost.** Such a program that needs only `Released` must call `GetReleasedTotals` once it is rebuilt.
-- **Open.** A program that was built with an earlier client still reads 0.
+- **Earlier clients** still read 0, and are [now refused](earlier-client-reads-zero-totals.md).
 - **Attempt, undone.** The gateway answered 403 unless the request had `?view=released`. That fixed the earlier client too. But the
   earlier `verify`, and each script that reads only `released` through a tunnel, send the same bytes, and they would all have stopped working.
 - **Test.** `server.TestLocalProgramWithAnEarlierTokenGetsNoZeroTotals`;

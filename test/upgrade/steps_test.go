@@ -51,37 +51,44 @@ func (f *fixture) copyReleasedDirectory() {
 	requireNoError(f.t, os.CopyFS(f.releasedDirectory, os.DirFS(f.BundleDirectory)))
 }
 
-// settleWithOldCommand requires that a command which cannot find the local tokens is told of them, and works with them.
-func (f *fixture) settleWithOldCommand(gatewayFlags []string) {
-	directory := f.releasedDirectory
-	listArguments := func() []string { return append([]string{"settle", "--chain-dir", directory}, gatewayFlags...) }
-	if f.previous.lacksLocalTokens {
-		output, err := exec.CommandContext(f.ctx, f.previous.binary, listArguments()...).CombinedOutput()
-		if err == nil || !strings.Contains(string(output), "needs the admin.token in") {
-			f.t.Errorf("a settle without the local token returned %v:\n%s", err, output)
-		}
-		directory = filepath.Join(f.t.TempDir(), "bundles")
-		requireNoError(f.t, os.CopyFS(directory, os.DirFS(f.releasedDirectory)))
-		for _, s := range f.stores {
-			path := filepath.Join(directory, "stores", s.ID, "admin.token")
-			requireNoError(f.t, os.WriteFile(path, []byte(s.AdminToken), 0o600))
-		}
+// copyDirectoryWithLocalTokens returns a copy of the released directory that has each gateway's own admin.token.
+func (f *fixture) copyDirectoryWithLocalTokens() string {
+	directory := filepath.Join(f.t.TempDir(), "bundles")
+	requireNoError(f.t, os.CopyFS(directory, os.DirFS(f.releasedDirectory)))
+	for _, s := range f.stores {
+		path := filepath.Join(directory, "stores", s.ID, "admin.token")
+		requireNoError(f.t, os.WriteFile(path, []byte(s.AdminToken), 0o600))
 	}
-	f.runCommand(f.previous.binary, listArguments()...)
+	return directory
+}
+
+// runOldCommand runs the released CLI. If it cannot find the local tokens, it must be told of them, and work with them.
+func (f *fixture) runOldCommand(lacksLocalTokens bool, arguments ...string) {
+	directory := f.releasedDirectory
+	if lacksLocalTokens {
+		command := exec.CommandContext(f.ctx, f.previous.binary, append(arguments, "--chain-dir", directory)...)
+		if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "the admin.token in") {
+			f.t.Errorf("%s without the local token returned %v:\n%s", arguments[0], err, output)
+		}
+		directory = f.copyDirectoryWithLocalTokens()
+	}
+	f.runCommand(f.previous.binary, append(arguments, "--chain-dir", directory)...)
 }
 
 // requireOldCommands settles with the released CLI, and compares its answers with the tills.
 func (f *fixture) requireOldCommands() {
-	directory := f.releasedDirectory
-	access := []string{"--chain-dir", directory, "--aggregator", strings.Join(f.ListHTTPAddresses(), ",")}
+	aggregators := []string{"--aggregator", strings.Join(f.ListHTTPAddresses(), ",")}
+	access := append([]string{"--chain-dir", f.releasedDirectory}, aggregators...)
 	var gateways []string
 	for _, s := range f.stores {
 		gateways = append(gateways, "--gateway", s.ID+"="+s.HTTPAddress)
 	}
-	f.settleWithOldCommand(gateways)
-	for _, command := range [][]string{{"verify", "--wait", testTimeout.String()}, {"status"}} {
-		f.runCommand(f.previous.binary, slices.Concat(command, access, gateways)...)
-	}
+	f.runOldCommand(f.previous.lacksLocalTokens, append([]string{"settle"}, gateways...)...)
+	verify := slices.Concat([]string{"verify"}, aggregators, gateways)
+	f.runCommand(f.previous.binary,
+		append(verify, "--wait", testTimeout.String(), "--chain-dir", f.copyDirectoryWithLocalTokens())...)
+	f.runOldCommand(true, verify...)
+	f.runCommand(f.previous.binary, slices.Concat([]string{"status"}, access, gateways)...)
 	query := buildAllTimeQuery(client.DimensionStore)
 	arguments := append([]string{"query", "--from", query.From, "--to", query.To, "--group-by", "store"}, access...)
 	if f.previous.isFirst {

@@ -119,6 +119,11 @@ func (s *server) getStatus(_ http.ResponseWriter, request *http.Request) (any, e
 
 // getTotals omits the recorded and withheld totals for a remote caller, because two replies can differ by one basket.
 func (s *server) getTotals(_ http.ResponseWriter, request *http.Request) (any, error) {
+	// A local program may expect them, and Go decodes an absent field as 0. Only this release's client names itself.
+	if s.lacksLocalSuffix(request) && strings.HasPrefix(request.UserAgent(), "Go-http-client/") {
+		return nil, refusal.New(refusal.Forbidden, "the recorded and withheld totals need the admin.token in %s; for only "+
+			"the released ones, upgrade the storesum command or Go client, or set a User-Agent", s.LocalTokenDirectory)
+	}
 	totals, err := s.Gateway.GetTotals()
 	reply := map[string]any{
 		"version": totals.Version, "released": totals.Released, "all_released": totals.Recorded == totals.Released,

@@ -2,6 +2,8 @@ package server
 
 import (
 	"errors"
+	"io"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -19,13 +21,36 @@ func startSuffixedServer(t *testing.T) *httptest.Server {
 	return origin
 }
 
-// Limit: GetTotals of 0.3.0 and earlier is this call, which has the bytes of a valid request for the released totals.
-// The next test has the remedy, a current client. The name is that in the README of 0.4.0; see docs/limits.md.
+// GetTotals of 0.3.0 and earlier sends Go's default User-Agent, and decodes the reply without a check.
 func TestEarlierGoClientWithAnEarlierTokenGetsNoZeroTotals(t *testing.T) {
-	var totals client.GatewayTotals
-	err := client.NewGateway(startSuffixedServer(t).URL, "admin").Call(t.Context(), "GET", "/v1/totals", nil, &totals)
-	if err != nil || totals.Recorded.SalesCents != 0 {
-		t.Errorf("recorded sales_cents is %d with error %v, expected an absent field", totals.Recorded.SalesCents, err)
+	origin := startSuffixedServer(t)
+	for _, example := range []struct {
+		token, userAgent, expectedText string
+		expectedStatus                 int
+	}{
+		{"admin", "", "/var/lib/storesum", http.StatusForbidden},
+		{"admin", "curl/8.5.0", `"released"`, http.StatusOK},
+		{"admin.local-secret", "", `"recorded"`, http.StatusOK},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, origin.URL+"/v1/totals", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Header.Set("Authorization", "Bearer "+example.token)
+		if example.userAgent != "" {
+			request.Header.Set("User-Agent", example.userAgent)
+		}
+		response, err := origin.Client().Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, err := io.ReadAll(response.Body)
+		if err := errors.Join(err, response.Body.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if response.StatusCode != example.expectedStatus || !strings.Contains(string(body), example.expectedText) {
+			t.Errorf("got status %d and %s, expected %+v", response.StatusCode, body, example)
+		}
 	}
 }
 
