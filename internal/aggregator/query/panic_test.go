@@ -39,6 +39,12 @@ func TestPanicFailsOnlyItsRequest(t *testing.T) {
 			node.panicMethod.Store(test.method)
 			c.nodes[0].isBarrierBlocked.Store(test.isBarrierStalled)
 			c.nodes[2].isDown.Store(test.isBarrierStalled)
+			setPeersBlocked := func(isBlocked bool) {
+				for _, peer := range c.nodes[1:] {
+					peer.isBarrierBlocked.Store(isBlocked)
+				}
+			}
+			setPeersBlocked(test.node == 0) // Otherwise a hedge can answer before the attempt that panics has started.
 			query := buildComparison("sales_cents_change")
 			_, err := c.nodes[0].Execute(t.Context(), query)
 			assertRefusal(t, err, 500, client.CodeInternal, "bug")
@@ -47,6 +53,7 @@ func TestPanicFailsOnlyItsRequest(t *testing.T) {
 			}
 			node.panicMethod.Store("")
 			c.nodes[0].isBarrierBlocked.Store(false)
+			setPeersBlocked(false)
 			assertRows(t, c.execute(test.node, query), "[10]")
 			assertEqual(t, readMetric(t, registry, "storesum_query_memory_bytes"), 0)
 		})
