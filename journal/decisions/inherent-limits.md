@@ -42,8 +42,8 @@ Two more rows, a count that omitted a lane and a row that a subtotal hid, had be
 | Short till outage | No shopper came; or the till could not connect. | A lower threshold moves the limit, and flags quiet spells. None finds one till of several. |
 | Single late sale | Offline, nothing can be sent. Online, a version at once gives the time of one upload, and a forced release may later give its amount. | Listing every closed day as withheld leaves none complete. |
 | Disk of a single aggregator | A chain that still has one node; or an old disk of a chain that grew. | A longer wait moves the limit. A refusal stops every chain of one. |
-| Bounds of days from 0.3.0 | A folded 199; or 300 and a coupon of 101. A gateway that 0.4.0 has restored has no state that says which release folded its days. | Caveats on all adopted days would end the exact category history of chains that began with 0.4.0 and replaced one disk. `cluster apply` could demand `bounds_from`, which breaks their documented upgrade and protects nothing until then. This is the weakest argument here. |
-| Earlier Go client | It sends the bytes of a valid request for the released totals, and reads an absent field as 0. | A refusal breaks 0.4.0's `verify`. That was tried. |
+| Bounds of days from 0.3.0 | A folded 199; or 300 and a coupon of 101. A gateway that 0.4.0 has restored has no state that says which release folded its days. | Caveats on all adopted days would end the exact category history of chains that began with 0.4.0 and replaced one disk. `cluster apply` could demand `bounds_from`, which breaks their documented upgrade and protects nothing until then. This was the weakest argument here, and `cluster apply` now [sets a default](../bugs/old-bounds-need-a-setting.md). |
+| Earlier Go client | It sends the bytes of a valid request for the released totals, and reads an absent field as 0. | A refusal breaks 0.4.0's `verify`. That was tried, and a narrower one is [now in place](../bugs/earlier-client-reads-zero-totals.md). |
 | First day, import, downtime | The tills sold nothing more; or they did, and the gateway or the file lacks it. | Any exact answer is a guess. |
 | Only copy | No basket may leave the store, and unsent sums are on one disk. | A second disk in the store is the remedy: lanes. |
 | Fenced and new late sales | The 40 sales are among the adopted 60; or they are others. | Ids would decide it, and may not leave the store. |
