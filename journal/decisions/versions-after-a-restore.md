@@ -16,3 +16,4 @@ The inputs are the backup, the catalog and the clock. For any epoch that a resto
 | A larger or random margin | It moves the bound, and a random one is lower half of the time. |
 
 In both cases the store has a new gateway, so its whole history is a `gateway_replaced` gap. A version can fall, but no figure is exact.
+`cases.TestUnrecordedRestoreIsOutrankedWithinAMinute` shows the second case, and is expected to fail.
