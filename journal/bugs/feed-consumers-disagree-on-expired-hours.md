@@ -6,5 +6,6 @@
 - **Fix.** The feed expires a day by the retention, whether or not the replica has, and the cursor no longer takes part. It uses the earlier of the aggregator's clock and the shard's median store, as storage does, so one fast clock hides nothing.
 - **Wrong guess.** That the difference was inherent, since replicas differ. The feed already summed the hours of a replica that lagged, so it only needed a common rule.
 - **Failed attempts.** The first kept the cursor's expiry while the clock allowed it and the median did not. Consumers still differed on two of five seeds that ended. The second used the chain's median, which a token for some stores does not get.
+- **Result.** With the fix and without the allowance, four of six seeds had no such difference. In the other two, tables and a fresh load differed on whether a day has hours. Both followed an edit of the retention; they were not traced, and are presumably the next case.
 - **Remains.** If the retention is lowered and raised again before every replica has applied it, the replicas differ for good on whether those days have hours. A consumer then gets them again whenever it changes replica, each time with the right `signals`.
 - **Test.** `changes.TestHoursReturnWithARestoreUnderALongerRetention`. `changes.TestExpiryReplacesTheHoursOfEachDayOnce` now expects that change before the checkpoint, and none after it.
