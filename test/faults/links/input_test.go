@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
@@ -76,6 +77,8 @@ func TestStoreHoldsOneUnreadRestore(t *testing.T) {
 func TestMalformedFragmentsChangeNothing(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.startAggregator(0, f.dialDirectly)
+		bodiless, err := proto.Marshal(&wire.PeerMessage{ProtocolVersion: wire.ProtocolVersion})
+		f.requireNoError(err)
 		for _, test := range []struct {
 			fragment *wire.Fragment
 			expected codes.Code
@@ -85,6 +88,7 @@ func TestMalformedFragmentsChangeNothing(t *testing.T) {
 			{&wire.Fragment{Id: 3, Size: 1, Data: []byte("too long")}, codes.DeadlineExceeded},
 			{&wire.Fragment{Id: 3, Size: 1, Offset: math.MaxUint64, Data: []byte{1, 2}}, codes.DeadlineExceeded},
 			{&wire.Fragment{}, codes.DeadlineExceeded},
+			{&wire.Fragment{Id: 4, Size: uint64(len(bodiless)), Data: bodiless}, codes.DeadlineExceeded},
 		} {
 			body := &wire.GatewayMessage_Fragment{Fragment: test.fragment}
 			gatewayCode := readUntilError(f.sendRequests(newHello(), &wire.GatewayMessage{RequestId: 1, Body: body}).Recv)
@@ -94,8 +98,13 @@ func TestMalformedFragmentsChangeNothing(t *testing.T) {
 			f.requireNoError(transfer.Send(test.fragment))
 			peerCode := readUntilError(transfer.Recv)
 			cancel()
-			if gatewayCode != test.expected || peerCode != test.expected {
-				f.Errorf("%v gave a gateway %s and a peer %s, expected %s", test.fragment, gatewayCode, peerCode, test.expected)
+			expectedPeerCode := test.expected
+			if test.fragment.Size == 0 { // A peer's message must state its protocol version.
+				expectedPeerCode = codes.FailedPrecondition
+			}
+			if gatewayCode != test.expected || peerCode != expectedPeerCode {
+				f.Errorf("%v gave a gateway %s and a peer %s, expected %s and %s",
+					test.fragment, gatewayCode, peerCode, test.expected, expectedPeerCode)
 			}
 		}
 		f.startAggregator(1, f.dialDirectly)
