@@ -147,3 +147,27 @@ func (e *engine) addVoidOfConflict(rejected *Rejection, transaction *pos.Transac
 	}
 	return cmp.Or(err, error(rejected))
 }
+
+// rejectMalformed returns the rejection of line, or the error of a lookup. If its id is taken, it may be a conflict
+// too, which a later void can mean. Without a time, it may follow the id's owner at once.
+func (e *engine) rejectMalformed(line *pos.Line, originalID string) error {
+	rejected := newRejection(CodeInvalid, "%v", line.Err)
+	if line.ID == "" || line.Type == pos.Void {
+		return e.addOriginalDay(rejected, &pos.Transaction{Type: line.Type, OriginalID: originalID})
+	}
+	owner, err := e.links.FindOriginal(line.ID)
+	if owner != nil && line.Time.IsZero() {
+		rejected.conflictTime = owner.Time + 1
+	} else if owner != nil && line.Time.Unix() != owner.Time {
+		rejected.conflictTime = line.Time.Unix()
+	}
+	return cmp.Or(err, error(rejected))
+}
+
+// addMalformedConflict saves conflict unless it is listed, so that a repeated line writes nothing.
+func (l *rejectedList) addMalformedConflict(conflict conflictTime) {
+	if !slices.Contains(l.RemovedConflicts[conflict.IDHash].Times, conflict.Time) {
+		l.addConflictTime(conflict)
+		l.changes.Conflicts, l.needsSnapshot = append(l.changes.Conflicts, conflict), true
+	}
+}

@@ -214,8 +214,7 @@ func (e *engine) ingestLine(
 		return nil, originalErr
 	}
 	if line.Err != nil {
-		meant := pos.Transaction{Type: line.Type, OriginalID: originalID}
-		return nil, e.addOriginalDay(newRejection(CodeInvalid, "%v", line.Err), &meant)
+		return nil, e.rejectMalformed(line, originalID)
 	}
 	transaction := line.Transaction
 	if prepared.hashes.folded != basket.Anonymous {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
@@ -42,6 +43,8 @@ type Rejection struct {
 	originalDay cell.Day
 	// voidedID names the transaction to which the void of a conflict was applied. originalDay is then that void's day.
 	voidedID string
+	// conflictTime is the Unix time at which a malformed line may have reused an id, or 0.
+	conflictTime int64
 }
 
 func (r *Rejection) Error() string { return r.Message }
@@ -65,6 +68,9 @@ func (e *engine) saveRejection(
 		return false
 	}
 	entry := e.buildEntry(line, rejected, arrived)
+	if rejected.conflictTime != 0 {
+		e.rejected.addMalformedConflict(conflictTime{link.HashID(line.ID), rejected.conflictTime, arrived.now.Unix()})
+	}
 	switch {
 	case resubmitted != nil:
 		e.rejected.updateEntry(*resubmitted, entry, e.catalog.CorrectionWindowDays)

@@ -63,3 +63,20 @@ func TestVoidOfAConflictKeepsTheFirstSaleAfterDamageToTheRejectedList(t *testing
 		s.requireRecordedNet(50000)
 	}
 }
+
+func TestVoidOfAMalformedLineWithATakenIDKeepsTheFirstSale(t *testing.T) {
+	const reuseTime = 2*oneDay + time.Hour
+	for lineTime, expectedCents := range map[string]int64{
+		"2027-01-06T01:00:00Z": 50000, "unreadable": 50000, "2027-01-04T01:00:00Z": 0, // The last repeats the first sale.
+	} {
+		s := newTestStore(t)
+		s.send(newSale("reused", time.Hour, 50000))
+		s.advanceTo(reuseTime)
+		malformed := fmt.Appendf(nil, `{"id":"reused","time":%q,"type":"sale","lines":[{"amount_cents":"x"}]}`, lineTime)
+		_, err := s.Ingest(parseLines(t, malformed), false)
+		s.requireNoError(err)
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		s.sendForCodes(false, newVoid("void", "reused", reuseTime))
+		s.requireRecordedNet(expectedCents)
+	}
+}
