@@ -52,3 +52,32 @@ func TestVoidOfADistantOwnerNeedsAResubmission(t *testing.T) {
 	s.requireNoError(err)
 	s.requireRecordedNet(900)
 }
+
+// The id's first owner is deleted, so the third is saved without a suffix, while the return has gone to the second.
+func TestReturnThatOvertakesAFreedIDReachesItsSale(t *testing.T) {
+	const secondTime, thirdTime = 40*oneDay + 9*time.Hour, 80*oneDay + 9*time.Hour
+	s := newLaneStore(t)
+	s.confirmInRelay(s.a, s.a, 0, newSale("wrapped", 0, 500))
+	s.reportUntil(time.Hour, s.a, s.b)
+	s.reportUntil(secondTime, s.a, s.b)
+	s.confirmInRelay(s.a, s.a, secondTime, newSale("wrapped", secondTime, 600))
+	s.sendHeartbeats()
+	s.settle()
+	s.syncAsNewProcess()
+	s.reportUntil(secondTime+2*oneDay, s.a, s.b)
+	s.config.ManualTime = testStart.Add(secondTime + 3*oneDay)
+	s.restart(s.disk.CopyFiles()) // Until its next claim, it deletes nothing more.
+	s.reportUntil(thirdTime+oneDay, s.a, s.b)
+	owners, err := s.engine.links.ListOwners("wrapped")
+	if err != nil || len(owners) != 1 || owners[0].SuffixBytes == 0 {
+		t.Fatalf("the owners are %+v with the error %v, expected only the second", owners, err)
+	}
+	s.sendThrough(s.b, newReturn("refund", "wrapped", thirdTime+oneDay, 700))
+	s.confirmInRelay(s.a, s.a, thirdTime, append(newSales("other", 20, thirdTime), newSale("wrapped", thirdTime, 700))...)
+	s.reportUntil(thirdTime+3*oneDay, s.a, s.b)
+	s.settle()
+	s.syncAsNewProcess()
+	if cents := s.sumCentralDay(80)[cell.RefundCents]; cents != 700 {
+		t.Errorf("the sale's day has refunds of %d cents, expected 700", cents)
+	}
+}

@@ -94,8 +94,14 @@ func (e *engine) checkDistantOriginal(void *link.Record, arrived *arrival) error
 
 // linkOvertakingReturns follows the saving of added. If that reuses an id, its returns may have arrived first.
 func (e *engine) linkOvertakingReturns(added *link.Record) error {
-	if added.Kind != link.KindSale || !e.hasReuseSuffix(added) {
+	if added.Kind != link.KindSale || len(e.store.Lanes) == 0 {
 		return nil
+	}
+	if !e.hasReuseSuffix(added) { // The id is free once its first owner is deleted, although a later one remains.
+		renamed, err := e.links.ListRenamed(added.ID)
+		if err != nil || !slices.ContainsFunc(renamed, e.hasReuseSuffix) {
+			return err
+		}
 	}
 	return e.links.MoveReturns(added)
 }

@@ -112,11 +112,11 @@ func (l *Linker) MoveReturns(sale *Record) error {
 	owners, err := l.ListOwners(sale.getSentID())
 	ids := []string{sale.getSentID()}
 	for _, owner := range owners {
-		if owner.SuffixBytes > 0 && owner.ID != sale.ID {
+		if owner.SuffixBytes > 0 {
 			ids = append(ids, owner.ID)
 		}
 	}
-	for _, id := range ids {
+	for _, id := range slices.DeleteFunc(ids, func(id string) bool { return id == sale.ID }) {
 		named := *sale
 		named.ID = id
 		returns, listErr := l.listReturns(&named, &VoidState{})
