@@ -36,6 +36,14 @@ func (e *engine) resolveID(id string, saved *pos.Transaction) error {
 // its correction or a second void, which only the operator knows.
 // See checkVoid for the return that replaces a void with lines.
 func (e *engine) isCorrectedBy(entry *RejectedEntry, saved *pos.Transaction) (bool, error) {
+	// A replay brings an entry together with a later owner of its id, which an ordinary gateway gets after the eviction.
+	rejectedAt := entry.ConfirmedAt
+	if entry.isWaitingVoid() && e.hasLanes(entry.Day) {
+		rejectedAt = entry.Transaction.Time
+	}
+	if !rejectedAt.IsZero() && saved.Time.Sub(rejectedAt) > e.getWindow()+maxFutureTime {
+		return false, nil
+	}
 	if !entry.isWaitingVoid() {
 		return entry.Code != CodeConflict, nil
 	}

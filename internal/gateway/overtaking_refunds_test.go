@@ -57,7 +57,7 @@ func TestVoidOfADistantOwnerNeedsAResubmission(t *testing.T) {
 func TestReturnThatOvertakesAFreedIDReachesItsSale(t *testing.T) {
 	const secondTime, thirdTime = 40*oneDay + 9*time.Hour, 80*oneDay + 9*time.Hour
 	s := newLaneStore(t)
-	s.confirmInRelay(s.a, s.a, 0, newSale("wrapped", 0, 500))
+	s.confirmInRelay(s.a, s.a, 0, append(newSales("first", 20, 0), newSale("wrapped", 0, 500))...)
 	s.reportUntil(time.Hour, s.a, s.b)
 	s.reportUntil(secondTime, s.a, s.b)
 	s.confirmInRelay(s.a, s.a, secondTime, newSale("wrapped", secondTime, 600))
@@ -80,4 +80,38 @@ func TestReturnThatOvertakesAFreedIDReachesItsSale(t *testing.T) {
 	if cents := s.sumCentralDay(80)[cell.RefundCents]; cents != 700 {
 		t.Errorf("the sale's day has refunds of %d cents, expected 700", cents)
 	}
+}
+
+func TestLaterOwnerOfItsIDResolvesNoReplayedRejection(t *testing.T) {
+	const reuseTime = 40 * oneDay
+	for _, rejected := range []simulate.Transaction{
+		newVoid("wrapped", "sale", time.Hour), newSale("wrapped", 9*oneDay, 300),
+	} {
+		s := newLaneStore(t)
+		s.advanceTo(reuseTime)
+		s.confirmInRelay(s.a, s.a, reuseTime, newSale("sale", reuseTime, 700))
+		s.sendThrough(s.a)
+		s.confirmInRelay(s.b, s.b, time.Hour, rejected)
+		s.sendThrough(s.b)
+		s.confirmInRelay(s.b, s.b, reuseTime, newSale("wrapped", reuseTime, 500))
+		s.sendThrough(s.b)
+		if !s.hasGapOnDay(0) {
+			t.Errorf("the rejected %s is no gap; the gaps are %q", rejected.Type, s.formatGaps())
+		}
+	}
+}
+
+func TestWaitingVoidIsRetriedForEachOwnerOfItsOriginalID(t *testing.T) {
+	const reuseTime = 40*oneDay + 9*time.Hour
+	s := newLaneStore(t)
+	first := newSale("wrapped", 0, 500)
+	s.confirmInRelay(s.a, s.a, 0, append(newSales("first", 20, 0), first)...)
+	s.reportUntil(reuseTime, s.a, s.b)
+	s.confirmInRelay(s.b, s.b, reuseTime, newVoid("void", "wrapped", reuseTime))
+	s.sendThrough(s.b)
+	s.confirmInRelay(s.b, s.a, 0, first)
+	s.sendThrough(s.b)
+	s.confirmInRelay(s.a, s.a, reuseTime, newSale("wrapped", reuseTime, 700))
+	s.sendThrough(s.a)
+	s.requireRecordedNet(2500)
 }

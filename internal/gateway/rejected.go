@@ -105,8 +105,15 @@ func (l *rejectedList) indexEntry(entry *RejectedEntry) {
 	} else if entry.VoidedID != "" {
 		l.sequencesByVoidedID[entry.VoidedID] = append(l.sequencesByVoidedID[entry.VoidedID], entry.Sequence)
 	}
+	l.indexWaitingVoid(entry)
+}
+
+func (l *rejectedList) indexWaitingVoid(entry *RejectedEntry) {
 	if void := entry.Transaction; entry.isWaitingVoid() {
-		l.voidsByOriginalID[void.OriginalID] = append(l.voidsByOriginalID[void.OriginalID], entry.Sequence)
+		sequences := l.voidsByOriginalID[void.OriginalID]
+		if index, found := slices.BinarySearch(sequences, entry.Sequence); !found {
+			l.voidsByOriginalID[void.OriginalID] = slices.Insert(sequences, index, entry.Sequence)
+		}
 	}
 }
 
@@ -145,6 +152,7 @@ func (l *rejectedList) addEntry(entry RejectedEntry, windowDays int) {
 func (l *rejectedList) updateEntry(own, failed RejectedEntry, windowDays int) {
 	becomesGap := own.HidesNoAmount && !failed.HidesNoAmount
 	if own.Code == CodeConflict || own.Code == failed.Code && !becomesGap {
+		l.indexWaitingVoid(&own) // Another owner of its original's id can still arrive.
 		return
 	}
 	l.resolveEntry(own.Sequence)
