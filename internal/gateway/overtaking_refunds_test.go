@@ -20,7 +20,7 @@ func TestReusedIDCountsAlthoughItsReturnHasOvertakenIt(t *testing.T) {
 				s.confirmInRelay(s.a, s.a, index*40*oneDay, newSale("wrapped", index*40*oneDay, 500))
 			}
 			s.reportUntil(refundTime, s.a, s.b)
-			s.sendThrough(s.b, refund)
+			s.sendThrough(s.b, append(newSales("next", 20, refundTime), refund)...)
 			sales := append(newSales("other", 20, reuseTime), newSale("wrapped", reuseTime, 700))
 			s.confirmInRelay(s.a, s.a, reuseTime, sales...)
 			s.sendThrough(s.a)
@@ -72,6 +72,7 @@ func TestReturnThatOvertakesAFreedIDReachesItsSale(t *testing.T) {
 	if err != nil || len(owners) != 1 || owners[0].SuffixBytes == 0 {
 		t.Fatalf("the owners are %+v with the error %v, expected only the second", owners, err)
 	}
+	s.sendThrough(s.b, newSales("next", 20, thirdTime+oneDay)...)
 	s.sendThrough(s.b, newReturn("refund", "wrapped", thirdTime+oneDay, 700))
 	s.confirmInRelay(s.a, s.a, thirdTime, append(newSales("other", 20, thirdTime), newSale("wrapped", thirdTime, 700))...)
 	s.reportUntil(thirdTime+3*oneDay, s.a, s.b)
