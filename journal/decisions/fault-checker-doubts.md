@@ -35,3 +35,15 @@ The first is a real cost: a doubt that stays open for a correction window can le
 | `cf888080` | First version | 1 and 2, 60 | 2 passed. 1 had the first alarm. |
 | `cf888080` | After the first change | 1 and 2, 100 | Both had the second alarm, and 1 the third. Seeds 3 and 4 were interrupted. |
 | `580458b1` | Final inputs | 1 to 4, 60 | All passed, with 253 faults, 61 doubts, 39 reused ids, 9 wrong relay clocks and 3,382 required flags. |
+| `580458b1` | Final inputs | 5 to 8, 110 | 5 and 8 passed, with 235 faults. 6 found [a bug of clearings](../bugs/clearing-ends-gap-before-correction.md). 7 met the first change below. |
+| `33552886` | Final inputs | 6, 110 | That bug did not recur. It met the second change below, and the operator's 6 s timeout ended each pass over 40 days under overload. That timeout is now 20 s. |
+
+No run had a violation of `doubts` or `decreases` after the first version. The last two changes of the checker have had no whole run.
+
+## An exclusion's revision
+
+An edit while a member is excluded now commits a second, unsigned revision, which no output directory has. Two checks of every profile depended on its absence.
+
+1. The next edit was dated one revision early. The checker now reads the answers' revisions, as it did for repairs.
+2. A central restore lost unsigned revision 18, and `cluster recover` signed another 18. The checker now accepts that reuse, only above the last acknowledged edit. **This check is lighter.**
+   Making `cluster recover` skip a number would keep it strict for exclusions, but not for repairs. That was not tried.

@@ -18,7 +18,7 @@ func (t *till) runAtActiveGateway(ctx context.Context, request func(context.Cont
 		if err := t.setPairedClock(ctx, t.gateway.clock); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, 2*requestTimeout) // A gateway can step down meanwhile.
+		ctx, cancel := context.WithTimeout(ctx, progressTimeout/2) // A gateway can step down meanwhile.
 		defer cancel()
 		if err := request(ctx); err != nil {
 			return err
