@@ -132,9 +132,11 @@ func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool
 	file.fileRecord = fileRecord{
 		Status: file.Status, Position: file.Position.Truncate(), Unread: file.Unread, ListedAt: file.ListedAt,
 		WrittenAt: file.WrittenAt, Mapping: w.mappingHash, IsAppended: file.IsAppended, IsRotated: file.IsRotated,
+		IsJournal: file.IsJournal, Suspected: file.Suspected,
 	}
 	if status.Name != file.Status.Name && file.listed.isPresent { // The inode can have been reused.
 		file.Position, file.IsAppended, file.IsRotated = importer.JournalPosition{}, false, false
+		file.IsJournal, file.Suspected = false, period{}
 	}
 	file.problem, file.isChanged, file.isNew, file.nextReadAt = nil, true, true, time.Time{}
 }
@@ -157,8 +159,23 @@ func (w *Watcher) loseUnlistedContent(file *watchedFile) {
 	if !file.IsAppended && file.isInterrupted {
 		lost.period = lost.include(file.Unread.First.Add(-exportLag))
 	}
+	if !file.IsJournal {
+		file.Suspected, file.isChanged = file.Suspected.join(lost.period), true
+		return
+	}
 	w.markers.addMarkers(lost.markers, lost.owner)
 	w.losses = append(w.losses, lost)
+}
+
+// markJournal follows the read of a receipt of file.
+func (w *Watcher) markJournal(file *watchedFile) {
+	if !file.Suspected.isEmpty() {
+		w.losses = append(w.losses, loss{
+			period: file.Suspected,
+			reason: file.Status.Name + " was modified while it was empty, so it may have been written and truncated",
+		})
+	}
+	file.IsJournal, file.Suspected, file.isChanged = true, period{}, file.isChanged || !file.IsJournal
 }
 
 // isSuperseded reports whether the tills had left file for another long before the listing at lastSeenAt. Its removal

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestContentThatIsTruncatedBetweenTwoListingsIsAGap(t *testing.T) {
@@ -20,6 +22,12 @@ func TestContentThatIsTruncatedBetweenTwoListingsIsAGap(t *testing.T) {
 			f.writeText("journal", "")
 			if isStopped {
 				f.startWatcher()
+			}
+			time.Sleep(2 * pollInterval)
+			f.kill()
+			f.startWatcher()
+			f.appendText("journal", formatLines(2)) // This shows that the file is a journal.
+			if isStopped {
 				f.requireGaps(3*rotationDelay, -1, 0) // The file can have been a nightly export.
 			} else {
 				f.requireGaps(3*rotationDelay, 0)
@@ -47,4 +55,30 @@ func TestJournalThatReturnsToItsHeaderIsAGapUnlessItsCopyHasNoMore(t *testing.T)
 			f.requireGaps(3*rotationDelay, 0)
 		})
 	}
+}
+
+func TestTouchedMarkerFileMakesNoGap(t *testing.T) {
+	runWatcher(t, func(f *fixture) {
+		for range 3 {
+			f.appendText("export.done", "")
+			time.Sleep(2 * pollInterval)
+			f.stop()
+			f.startWatcher()
+			f.requireGaps(dayEndMargin)
+		}
+	})
+}
+
+func TestTruncationOfAFileThatNeverHasAReceiptIsAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[\] are gaps, expected \[0\]`) {
+		return
+	}
+	runFixture(t, func(f *fixture) {
+		f.appendText("journal", "")
+		f.startWatcher()
+		f.requireGaps(2*pollInterval + pollInterval/2)
+		f.appendText("journal", formatLines(1))
+		f.writeText("journal", "")
+		f.requireGaps(3*rotationDelay, 0)
+	})
 }
