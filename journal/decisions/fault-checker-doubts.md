@@ -37,6 +37,7 @@ The first is a real cost: a doubt that stays open for a correction window can le
 | `580458b1` | Final inputs | 1 to 4, 60 | All passed, with 253 faults, 61 doubts, 39 reused ids, 9 wrong relay clocks and 3,382 required flags. |
 | `580458b1` | Final inputs | 5 to 8, 110 | 5 and 8 passed, with 235 faults. 6 found [a bug of clearings](../bugs/clearing-ends-gap-before-correction.md). 7 met the first change below. |
 | `33552886` | Final inputs | 6, 110 | That bug did not recur. It met the second change below, and the operator's 6 s timeout ended each pass over 40 days under overload. That timeout is now 20 s. |
+| `33552886` | Final inputs | 7, 110 | The machine's disk filled during the central restore, so it failed `progress`. It had no other violation. |
 
 No run had a violation of `doubts` or `decreases` after the first version. The last two changes of the checker have had no whole run.
 

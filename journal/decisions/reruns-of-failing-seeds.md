@@ -6,13 +6,13 @@ All ran on five cores that held up to four clusters, on a machine with a load av
 | Earlier failure | Runs | Verdict |
 |---|---|---|
 | Checker seeds 9132 and 9134: a cleared day lacked a sale | `ALL` at `cf888080`, with 150 and 170 faults: both passed. Seed 6 of `--doubts` then had the symptom. | Fixed, by [two](../bugs/clearing-keeps-negative-correction.md) [changes](../bugs/clearing-ends-gap-before-correction.md) |
-| Seed 9233: an `UNALLOCATED_REPLAY` caveat without a cause | `ALL` at `cf888080`, since its flags were not recorded: no such caveat in 160 faults, and then a false `progress` alarm (below). | Not reproduced |
-| Seed 1044: an emptied node behind a slow link was not ready | `SITES` at `cf888080`: it passed the slow phase, and failed `progress` elsewhere (below). At `580458b1` it had no verdict within 480 s. | Not reproduced; its cause is still unknown |
+| Seed 9233: an `UNALLOCATED_REPLAY` caveat without a cause | `ALL` at `cf888080`, since its flags were not recorded: no such caveat in 160 faults, and then a false `progress` alarm (below). A second run was interrupted. | Not reproduced |
+| Seed 1044: an emptied node behind a slow link was not ready | `SITES` at `cf888080`: it passed the slow phase, and failed `progress` elsewhere (below). At `580458b1` it had no verdict within 480 s. At `33552886` it failed only through a full disk. | Not reproduced; its cause is still unknown |
 | Failover seed 840298 | It passed at `cf888080`, in both profiles. | [Fixed](../bugs/failback-reopens-closed-days.md) |
 | Failover seeds 1322, 1482 and 1920 | They passed at `cf888080`, in both profiles. | Fixed. The commit was not bisected; `231e5cbe` fixed similar seeds. |
 | The watchdog of `TestVoidOfManyPartsTakesLinearTime` | 10 of 10 passed under the race detector, in 2.0 to 2.3 s. | Not reproduced. Its limit is 10 s of wall time, so a fivefold slowdown suffices, as the parallel tests could have caused. |
 | Seed 13: `progress` | It passed 201 faults at `580458b1`. | Not reproduced |
-| Seeds 1013 to 1015: `progress` | 1013 at `33552886`, with another run of 1044, had no verdict after 8 minutes. 1014 and 1015 were not run. | Open, for lack of a run |
+| Seeds 1013 to 1015: `progress` | At `33552886`, 1013 was interrupted after 9 minutes, and 1015 just after its start. 1014 was not run. | Open, for lack of a run |
 | A version that fell after two restores; a timeout in `storesum restore` | `TestVersionRisesAtAnImmediateSecondRestore` passed 5 of 5 at `33552886`. The test with the timeout was deleted by `7455b5f1`. | Not reproduced; [both causes](flaky-tests.md) stay inferred |
 | Stricter checks of the caveats of lost returns and negative refunds | No gateway writes the first any more, and the checker refuses it. In one history, all 70 days with the second at reliable stores had a refund that leaves as one total, of a sale whose day had a negative line or a posting. | The product sets that caveat on purpose, to hide a coupon. It probably caused the old alarms, whose histories are gone. `--doubts` now checks the cause, with no alarm in 9 runs. |
 | Seed 9001: the deferred mark of a shut day | It passed at `580458b1`, with 24 shut days, and no restart after a deferral. | The checker requires that mark in every later version, which `TestDeferredMarkOfAShutDayIsRequiredAfterARestart` shows. A run meets the case only by chance; `gateway.TestDowntimeOfAClosureOutlastsRestartsUntilItsFirstSale` always does. |
