@@ -16,3 +16,4 @@
 | Without a confirmation | 14 | 4.3, 4.2, 4.4 | 1.8, 1.1, 1.4 |
 | Waiting in the session | 14 | 41.9, 32.1, 24.8 | 10.3, 10.4, 9.5 |
 | Waiting in the core, a prototype | 3, with `--window 10s` | 4.1, 4.2 | 1.2, 1.1 |
+| The final code, with that day's other fixes, in a separate batch whose first two runs waited 57 and 20 s for the host's cores | 14 | 5.9, 6.2, 4.2 | 1.5, 1.6, 1.3 |
