@@ -61,6 +61,9 @@ func buildAgedSnapshot() *Snapshot {
 }
 
 func TestTenYearsOfEditsAndInvitationsReachNoLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("skipped with -short")
+	}
 	aged := buildAgedSnapshot()
 	next := requireValue(aged.BuildCatalog())
 	next.Stores[1].Name = "Renamed again"
@@ -70,6 +73,9 @@ func TestTenYearsOfEditsAndInvitationsReachNoLimit(t *testing.T) {
 }
 
 func TestRevocationFitsInACatalogThatRefusesOtherEdits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("skipped with -short")
+	}
 	first := signFile(nil, exampleFile)
 	signGroups := func(parent *Snapshot, groupCount int, edits ...func(*chain.Catalog)) *Snapshot {
 		next := requireValue(parent.BuildCatalog())
