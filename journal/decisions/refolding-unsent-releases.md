@@ -22,7 +22,7 @@ If the second fold's recorded totals differ from the first's, the gateway rolls 
 ## Costs
 
 - Each release after a send encodes the buffer once more, and writes and removes one file: two more fsyncs. Nothing was timed.
-- A gateway with unsent cells waits one round trip on a new connection, and for a newer catalog if there is one.
+- A gateway with unsent cells waits two round trips and a [confirmation](../bugs/outdated-aggregator-cancels-a-refold.md) on a new connection, and for a newer catalog if there is one.
 - Tills wait during a refold, which reads the log of the outage twice. Past 50,000 transactions it makes intermediate runs, as an import does.
 - If the file cannot be removed, the gateway still sends, because a failing disk has the only copy. After a restart and stricter settings, it could then fold again a version that an aggregator saw and no majority saved.
 - An empty block still shows that a day had cells under the old settings. A caveat of an outdated catalog that the first fold reported stays.

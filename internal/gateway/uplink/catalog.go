@@ -20,7 +20,12 @@ type RefoldingSource interface {
 // mustAwaitCatalog reports whether a push could send cells that a catalog which the gateway has yet to read forbids.
 func (c *connection) mustAwaitCatalog() bool {
 	source, canRefold := c.config.Source.(RefoldingSource)
-	return canRefold && (!c.hasHelloResponse || c.isCatalogFollowing) && source.HasUnsentReleases()
+	return canRefold && (!c.isCatalogConfirmed || c.isCatalogFollowing) && source.HasUnsentReleases()
+}
+
+// expectsHelloResponse reports whether one will arrive without another hello.
+func (c *connection) expectsHelloResponse() bool {
+	return c.isAwaitingHelloResponse || c.isCatalogFollowing
 }
 
 // describeCatalog sets the fields of hello that identify the gateway's catalog.

@@ -41,6 +41,9 @@ type connection struct {
 	isAwaitingHelloResponse, hasHelloResponse bool
 	// isCatalogFollowing means that the last hello response has announced a catalog.
 	isCatalogFollowing bool
+	// isCatalogConfirmed is set by the second hello response with a time. An aggregator sends the first without asking a
+	// majority, so its catalog may lack an edit.
+	isCatalogConfirmed bool
 	// sentInfo is the last GatewayInfo that this connection carried.
 	sentInfo *wire.GatewayInfo
 	// heldUpload is what the last hello response said that the aggregator has of an upload.
@@ -170,7 +173,7 @@ func (c *connection) exchangeMessages(clientContext context.Context) error {
 			heartbeats = nil
 		}
 		// Each iteration restarts the timeout, so a version that cannot be sent yet must not cause one.
-		if c.request != nil || c.handBack != nil || c.mustAwaitCatalog() {
+		if c.request != nil || c.handBack != nil || c.expectsHelloResponse() && c.mustAwaitCatalog() {
 			changed = nil
 		}
 		select {

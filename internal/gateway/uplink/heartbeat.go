@@ -69,6 +69,7 @@ func (c *connection) handleHelloResponse(helloResponse *wire.HelloResponse, repl
 	if c.config.OnHelloResponse != nil {
 		c.config.OnHelloResponse(!c.hasHelloResponse)
 	}
+	c.isCatalogConfirmed = c.hasHelloResponse
 	c.hasHelloResponse, c.isAwaitingHelloResponse, c.timeouts.replyDelay = true, false, replyDelay
 	c.overload = overloadBackoff{}
 	if c.config.OnCentralTime != nil {

@@ -75,6 +75,9 @@ func (c *connection) advanceRequest() error {
 	}
 	if c.request == nil {
 		if c.mustAwaitCatalog() {
+			if !c.expectsHelloResponse() {
+				c.sendHello()
+			}
 			return nil
 		}
 		message, err := c.protocol.PollRequest()
