@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -35,8 +36,8 @@ func (o *Operator) RevokeUser(ctx context.Context, user string) error {
 		return nil
 	})
 	if err == nil && listErr != nil {
-		o.printLine("warning: no aggregator has listed the subjects of %q, so a restore from an earlier backup could "+
-			"readmit her tokens that lack this name; run the command again: %v", user, listErr)
+		return fmt.Errorf("%q is revoked, but no aggregator has listed her subjects, so a restore from an earlier backup "+
+			"could readmit her tokens that lack this name; run the command again: %w", user, listErr)
 	}
 	return err
 }

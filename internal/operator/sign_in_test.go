@@ -25,7 +25,12 @@ func TestRevokingANameRevokesItsSubjects(t *testing.T) {
 				node.isDown = !canListSubjects && path == subjectsPath
 			}
 		}
-		requireNoError(t, m.runProcedure(func(o *Operator) error { return o.RevokeUser(t.Context(), "mia@example.com") }))
+		err := m.runProcedure(func(o *Operator) error { return o.RevokeUser(t.Context(), "mia@example.com") })
+		if canListSubjects {
+			requireNoError(t, err)
+		} else if err == nil || !strings.Contains(err.Error(), "run the command again") {
+			t.Errorf("the error is %v, expected a request to repeat the command", err)
+		}
 		var revoked []string
 		for _, revocation := range m.newest.RevokedUsers {
 			revoked = append(revoked, revocation.User)
@@ -34,7 +39,7 @@ func TestRevokingANameRevokesItsSubjects(t *testing.T) {
 		if !canListSubjects {
 			expected = expected[:1]
 		}
-		if !slices.Equal(revoked, expected) || strings.Contains(m.output.String(), "warning") == canListSubjects {
+		if !slices.Equal(revoked, expected) {
 			t.Errorf("the revoked users are %q, expected %q; the output is %q", revoked, expected, m.output.String())
 		}
 	}

@@ -7,10 +7,16 @@ An independent tester (a model) found it.
 **Cause.** The catalog had the revoked name, but its link to the subject was in the user data, which returns to the backup.
 
 **Fix.** The command asks an aggregator for the name's subjects, and revokes those in the same edit. An alias's key now has the subject, where it had a hash of both.
-If no aggregator can answer, the command still revokes the name, and warns: a revocation must not wait for the user data.
+If no aggregator can answer, the command still revokes the name, and then fails: a revocation must not wait for the user data.
 
 **Considered.** Refusing every earlier token without a name while a revoked name has no known subject. It needs no route, but each mistyped name would end the tokens of all programs, and a token under her earlier name would still pass.
 
 **Cost.** One admin route, and one more digest in the headers for each subject.
 
 **Tests.** `access.TestRevocationOfANameOutlastsTheUserData` and `operator.TestRevokingANameRevokesItsSubjects`. The first wrote the name into the catalog itself, as the old command did. It now adds what the aggregator lists, as the new one does.
+
+## What remains
+
+A second reader (a model) saw that the changed test no longer covered a revocation of the name alone, and that the command exited with 0 after writing one. It now exits with an error, so a script repeats it.
+If the user data is lost before that, nothing links the name with the subject: a token without a name then equals any program's. Only the refusal under "Considered" would close that, and it was not built.
+`access.TestRevocationWithoutSubjectsOutlastsTheUserData` is marked as expected to fail.

@@ -8,9 +8,20 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/signin"
 	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
-func TestRevocationOfANameOutlastsTheUserData(t *testing.T) {
+func TestRevocationOfANameOutlastsTheUserData(t *testing.T) { checkRevocationAcrossLoss(t, true) }
+
+// operator.RevokeUser writes such a revocation, and fails, if no aggregator lists the subjects.
+func TestRevocationWithoutSubjectsOutlastsTheUserData(t *testing.T) {
+	if knownbug.ExpectFailure(t, "a token without a name after the loss") {
+		return
+	}
+	checkRevocationAcrossLoss(t, false)
+}
+
+func checkRevocationAcrossLoss(t *testing.T, revokesSubjects bool) {
 	p := startMockProvider(t, "")
 	session, err := p.signIn(acceptCode)
 	p.requireNoError(err)
@@ -19,6 +30,9 @@ func TestRevocationOfANameOutlastsTheUserData(t *testing.T) {
 	revised.RevokedUsers = []chain.UserRevocation{{User: "Mia@example.com", Time: time.Now()}}
 	subjects, err := p.tokens.SignIn.ListSubjects(revised.ListUserDigests()[0].Digest)
 	p.requireNoError(err)
+	if !revokesSubjects {
+		subjects = nil
+	}
 	for _, subject := range subjects { // As in operator.RevokeUser.
 		revised.RevokedUsers = append(revised.RevokedUsers, chain.UserRevocation{User: subject, Time: time.Now()})
 	}
