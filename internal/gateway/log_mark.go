@@ -65,11 +65,27 @@ func (g *Gateway) CheckLogMark(mark []byte) error {
 			return nil
 		}
 		start := e.clock.getStartTime().Unix()
-		e.state.CopiedDays.add(e.getDay(minNonzero(e.state.UnverifiedSince, start)), e.getDay(start))
+		var days daySet
+		days.add(e.getDay(minNonzero(e.state.UnverifiedSince, start)), e.getDay(start))
+		if len(days.subtract(e.state.CopiedDays)) == 0 { // An earlier hello response or the running mark has shown it.
+			return nil
+		}
+		e.state.CopiedDays.addAll(days)
 		e.needsCheckpoint = true
 		e.logger.Warn("the log was longer at an earlier heartbeat, so this disk has returned to a snapshot",
 			"marked_position", position, "start_position", startPosition)
-		return nil
+		return e.quarantineAfterStart()
 	})
 	return err
+}
+
+// quarantineAfterStart is quarantineCopiedDays for a copy that has run since its start. It first undoes the unsent
+// releases, unless the aggregators may hold one of them from the original, which only the claim would show.
+func (e *engine) quarantineAfterStart() error {
+	unsent, firstUnsent := e.getUnsentReleases(), e.state.FirstUnsent
+	if unsent != nil && firstUnsent != 0 && unsent.Version >= firstUnsent && len(e.store.Lanes) == 0 {
+		return e.refoldUnsentReleases(e.quarantineCopiedDays)
+	}
+	e.quarantineCopiedDays()
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/vfs"
 )
@@ -107,13 +108,14 @@ func (e *engine) addCopiedDays() {
 // no aggregator has kept, leave only in day totals. With lanes, an announcement would have preceded such a version.
 func (e *engine) quarantineCopiedDays() {
 	e.state.Unsent = nil
-	if len(e.store.Lanes) > 0 {
+	if len(e.store.Lanes) > 0 || len(e.state.CopiedDays) == 0 {
 		return
 	}
 	current := &e.state.Recovery
 	current.Quarantine.Days.addAll(e.state.CopiedDays)
 	current.Quarantine.Before = max(current.Quarantine.Before, e.clock.getStartTime().Unix())
-	for _, day := range e.buffer.ReduceToTotals(e.state.CopiedDays.contains) {
+	lastDay := e.state.CopiedDays[len(e.state.CopiedDays)-1].Last
+	for _, day := range e.buffer.ReduceToTotals(func(day cell.Day) bool { return day <= lastDay }) {
 		current.UnallocatedDays.add(day, day)
 	}
 }

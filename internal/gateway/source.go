@@ -33,7 +33,7 @@ func (g *Gateway) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.
 	var readError error // Only damage needs a recovery.
 	_, err := g.updateState(func(e *engine) error {
 		if e.needsRefold() {
-			return e.refoldUnsentReleases()
+			return e.refoldUnsentReleases(func() {})
 		}
 		e.markReleasesSent()
 		delta.Summary = proto.CloneOf(e.summary)

@@ -146,13 +146,15 @@ func (e *engine) needsRefold() bool {
 }
 
 // refoldUnsentReleases undoes the unsent releases, and folds their input under the current settings.
-func (e *engine) refoldUnsentReleases() error {
+// It calls reduceDetail on the restored buffer, and again once that has all of the input.
+func (e *engine) refoldUnsentReleases(reduceDetail func()) error {
 	unsent := e.getUnsentReleases()
 	snapshot, err := e.readUnsentSnapshot(unsent)
 	if snapshot == nil && err == nil {
 		e.state.Unsent = nil
 	}
 	if snapshot == nil {
+		reduceDetail()
 		return err
 	}
 	previous, recorded, corrections := e.buffer, e.state.Recorded, unsent.Corrections
@@ -173,6 +175,7 @@ func (e *engine) refoldUnsentReleases() error {
 	for _, correction := range corrections {
 		e.addCorrection(correction)
 	}
+	reduceDetail()
 	if err := e.refoldLog(txlog.Range{Start: unsent.LogStart, End: math.MaxInt64}); err != nil {
 		return err
 	}
@@ -180,6 +183,7 @@ func (e *engine) refoldUnsentReleases() error {
 		e.exposedVersion = e.summary.Version
 		return fmt.Errorf("the log from position %d does not reproduce the recorded totals", unsent.LogStart)
 	}
+	reduceDetail()
 	e.buffer.CopyScheduleFrom(previous)
 	return e.runRelease(options)
 }

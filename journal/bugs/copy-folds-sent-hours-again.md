@@ -12,6 +12,7 @@
 
 | Case | Argument |
 |---|---|
-| A snapshot, or a copy of a stopped gateway, with exactly the aggregators' version | Its input equals that of a restart. Reducing at each restart would cost a store that is switched off at night its categories. |
+| A snapshot with exactly the aggregators' version, and no later heartbeat | Its input equals that of a restart. Reducing at each restart would cost a store that is switched off at night its categories. Marked: `gateway.TestSnapshotWithoutALaterHeartbeatFoldsNoHourAgain`. A later heartbeat [does detect it](detected-snapshot-folds-hours-again.md). |
+| A copy of a stopped gateway, likewise | Not fixed. It was first argued to equal a restart, but it equals a move: its files have new creation times. A running mark that a clean stop keeps, with a flag, would allow the reduction without a gap, and cost each move the open day's detail. Marked: `gateway.TestCopyOfAStoppedGatewayFoldsNoHourAgain`. |
 | A replayed day's total differs from the lost version's by one basket | The successor has the same journal and central state whether the lost version had all of the day's sales, or all but one. The day's total must equal the tills' in both. |
-| A store with lanes, on a copy, after the aggregators have lost its announcements | Not fixed. The copy's start cannot know of the loss, and reducing there would cost every such restore with lanes its detail. |
+| A store with lanes, on a copy, after the aggregators have lost its announcements | Not fixed. The copy's start cannot know of the loss, and reducing there would cost every such restore with lanes its detail. Marked: `gateway.TestCopyWithLanesFoldsNoHourAgain`. |
