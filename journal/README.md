@@ -94,6 +94,9 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Stall timeouts and send buffers](decisions/stall-timeouts-and-send-buffers.md)
 - [What an announcement or a partial version may build on](decisions/base-of-reserved-versions.md)
 - [A shard changes owners only by a copy](decisions/shard-handover.md)
+- [A store is unavailable after a majority has visibly lost it](decisions/majority-loss.md)
+- [How far versions jump after a restore](decisions/versions-after-a-restore.md)
+- [Aggregators of 0.4.0 are refused](decisions/refused-fourth-release.md)
 
 ### Catalog, placement and repair
 
@@ -117,6 +120,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [A move never costs a quorum](decisions/moves-keep-quorums.md)
 - [A recovery infers nothing from absence](decisions/recovery-without-inference.md)
 - [The register waits for no more nodes than safety needs](decisions/register-recovery.md)
+- [A register of five or more needs a majority of its in-sync members](decisions/in-sync-majority.md)
 
 ### Gateway
 
@@ -156,6 +160,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Unverified days in answers](decisions/unverified-in-answers.md)
 - [Outboxes keep the gateway's doubts](decisions/doubts-in-outboxes.md)
 - [Lanes prove only what they deliver](decisions/sources-outside-lanes.md)
+- [The catalog records lane edits](decisions/lane-edits-in-the-catalog.md)
 
 ### Privacy
 
@@ -173,6 +178,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Small-cell suppression and differencing across releases](decisions/small-cell-suppression.md)
 - [A weekly breakdown, and where its cells live](decisions/weekly-breakdown.md)
 - [How often a remote caller can compare control totals](decisions/remote-comparisons.md)
+- [Folding unsent releases again](decisions/refolding-unsent-releases.md)
 
 ### Access and certificates
 
@@ -212,6 +218,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Reading files that tills are still writing](decisions/watched-files.md)
 - [An id proves identity only among ids of one origin](decisions/derived-ids.md)
 - [Each watched byte is saved, pending or a gap, across restarts](decisions/watched-file-state.md)
+- [A watched line names the categories with which it was read](decisions/category-hash-of-watched-lines.md)
 
 ### Benchmarks and figures
 
@@ -252,4 +259,6 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Simulating the protocol, and what it found](decisions/protocol-simulation.md)
 - [Synthetic baskets and the oracle](decisions/simulation.md)
 - [A test suite that passes on any machine and at any hour](decisions/test-suite.md)
+- [The fault checker's doubts profile](decisions/fault-checker-doubts.md)
+- [Reruns of the failing seeds and flaky tests of 0.5.0](decisions/reruns-of-failing-seeds.md)
 - [Second reading of the tests that changed for 0.6.0](decisions/second-reading-of-tests-for-0.6.0.md)
