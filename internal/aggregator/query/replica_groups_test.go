@@ -49,6 +49,16 @@ func (g *generator) installFile() {
 	g.changeCatalog(func(c *chain.Catalog) { *c = *next })
 }
 
+// checkLastWeek checks a random query, and a comparison of the last week, for each of groupings.
+func (g *generator) checkLastWeek(groupings [][]string) {
+	for _, groupBy := range groupings {
+		g.checkQuery(g.drawQuery())
+		g.checkQuery(&model.Query{
+			From: (g.last - 6).String(), To: g.last.String(), CompareDays: 7, GroupBy: groupBy, Bounds: true,
+		})
+	}
+}
+
 // No maintenance runs after the first build, so every answer comes from the first groups.
 func TestGroupsOutliveNewStoresAndCategories(t *testing.T) {
 	for _, seed := range []uint64{2, 4, 7} {
@@ -63,12 +73,7 @@ func TestGroupsOutliveNewStoresAndCategories(t *testing.T) {
 				g.addStoreAndCategory()
 				g.advanceStore(chain.StoreCode(len(g.stores)-1), []cell.Day{g.last - 8, g.last - 7, g.last - 1, g.last})
 				g.publishChanges(false)
-				for _, groupBy := range [][]string{{"category"}, {"day", "department"}, {"hour"}, {"region"}, nil} {
-					g.checkQuery(g.drawQuery())
-					g.checkQuery(&model.Query{
-						From: (g.last - 6).String(), To: g.last.String(), CompareDays: 7, GroupBy: groupBy, Bounds: true,
-					})
-				}
+				g.checkLastWeek([][]string{{"category"}, {"day", "department"}, {"hour"}, {"region"}, nil})
 				g.nodes[0].advanceGroups()
 				assertEqual(t, group.IsOutdated(), false)
 			}
@@ -100,12 +105,7 @@ func TestGroupsOutliveMovedCategories(t *testing.T) {
 			for range 4 {
 				g.moveCategories()
 				g.publishChanges(false)
-				for _, groupBy := range [][]string{{"department"}, {"day", "department"}, {"hour", "department"}, {"category"}} {
-					g.checkQuery(g.drawQuery())
-					g.checkQuery(&model.Query{
-						From: (g.last - 6).String(), To: g.last.String(), CompareDays: 7, GroupBy: groupBy, Bounds: true,
-					})
-				}
+				g.checkLastWeek([][]string{{"department"}, {"day", "department"}, {"hour", "department"}, {"category"}})
 				node.advanceGroups()
 				assertEqual(t, group.IsOutdated(), false)
 			}
@@ -136,12 +136,7 @@ func TestGroupsOutliveAChangeOfAStoresHours(t *testing.T) {
 					c.Stores[code].Calendar = append(slices.Clone(rules), later)
 				})
 				g.publishChanges(false)
-				for _, groupBy := range [][]string{{"category"}, {"day"}, {"hour"}, {"region"}, nil} {
-					g.checkQuery(g.drawQuery())
-					g.checkQuery(&model.Query{
-						From: (g.last - 6).String(), To: g.last.String(), CompareDays: 7, GroupBy: groupBy, Bounds: true,
-					})
-				}
+				g.checkLastWeek([][]string{{"category"}, {"day"}, {"hour"}, {"region"}, nil})
 				node.advanceGroups()
 				if group.IsOutdated() {
 					t.Fatalf("the group is outdated after the change of store %d", code)

@@ -28,10 +28,23 @@ func (s *rejectingSource) ReadDelta(fromVersion uint64, manifest *wire.Manifest)
 func TestFencedGatewayReportsItsUnackedRejections(t *testing.T) {
 	source := &rejectingSource{&crdttest.Source{}, []int32{80}}
 	releaseSale(source.Source, 80, 500)
+	requireFencedRejections(t, source, []int32{0, 80, 98, 100, 9000}, 98)
+}
+
+// An import's line of day 60 is rejected on day 100. The correction window starts on day 70.
+func TestFencedGatewayReportsRejectedHistoryBeforeTheWindow(t *testing.T) {
+	source := &rejectingSource{Source: &crdttest.Source{}}
+	releaseSale(source.Source, 60, 500)
+	requireFencedRejections(t, source, []int32{60, 100}, 60)
+}
+
+// requireFencedRejections acks the state of source, and then fences its release with rejectedDays.
+func requireFencedRejections(t *testing.T, source *rejectingSource, rejectedDays []int32, expectedFirst int32) {
+	t.Helper()
 	protocol := NewProtocol(0, source, 1)
 	grantEpoch(t, protocol, &wire.Grant{Epoch: 1})
 	ackPush(t, protocol)
-	source.rejectedDays = []int32{0, 80, 98, 100, 9000}
+	source.rejectedDays = rejectedDays
 	source.Release(nil, 0)
 	refusal := &wire.AggregatorMessage{
 		Body: &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{Reason: wire.Refusal_FENCED}},
@@ -41,7 +54,7 @@ func TestFencedGatewayReportsItsUnackedRejections(t *testing.T) {
 	}
 	protocol.Reset()
 	request, err := protocol.PollRequest()
-	if days := request.GetFencedDays(); days.GetFirst() != 98 || days.GetLast() != 100 {
-		t.Errorf("request %v, error %v, expected days 98 to 100", request, err)
+	if days := request.GetFencedDays(); days.GetFirst() != expectedFirst || days.GetLast() != 100 {
+		t.Errorf("request %v, error %v, expected days %d to 100", request, err, expectedFirst)
 	}
 }

@@ -35,18 +35,24 @@ func newHealthyRegisterWorld(seed uint64, memberCounts ...int) *registerWorld {
 	return w
 }
 
+// killRandomMembers ends deadCount of the first memberCount nodes, and returns the others' indexes in a random order.
+func (w *registerWorld) killRandomMembers(memberCount, deadCount int) []int {
+	order := w.random.Perm(memberCount)
+	for _, index := range order[:deadCount] {
+		w.nodes[index].process = nil
+	}
+	return order[deadCount:]
+}
+
 func TestRegisterCommitsAfterRestartsBesideDeadMembers(t *testing.T) {
 	// Each has the number of members, of those that are dead, and of those that then restart together.
 	cases := [][3]int{{6, 2, 1}, {6, 1, 2}, {6, 1, 5}, {9, 3, 1}, {9, 1, 3}}
 	runFewerSeeds(t, func(seed uint64) *scheduler {
 		counts := cases[seed%uint64(len(cases))]
 		w := newHealthyRegisterWorld(seed, counts[0])
-		order := w.random.Perm(counts[0])
-		for _, index := range order[:counts[1]] {
-			w.nodes[index].process = nil
-		}
+		survivors := w.killRandomMembers(counts[0], counts[1])
 		w.runUntil(w.now + w.drawDuration(maxOutage))
-		for _, index := range order[counts[1]:][:counts[2]] {
+		for _, index := range survivors[:counts[2]] {
 			w.nodes[index].process = nil
 			w.nodes[index].startProcess()
 		}

@@ -46,12 +46,9 @@ func TestMembersRecoverAfterCleanStopsBesideDeadMembers(t *testing.T) {
 	runFewerSeeds(t, func(seed uint64) *scheduler {
 		counts := cases[seed%uint64(len(cases))]
 		w := newHealthyRegisterWorld(seed, counts[0])
-		order := w.random.Perm(counts[0])
-		for _, index := range order[:counts[1]] {
-			w.nodes[index].process = nil
-		}
+		survivors := w.killRandomMembers(counts[0], counts[1])
 		w.runUntil(w.now + 2*maxOutage)
-		restarted := order[counts[1]:][:counts[2]]
+		restarted := survivors[:counts[2]]
 		for _, index := range restarted {
 			w.nodes[index].stopProcess()
 		}
