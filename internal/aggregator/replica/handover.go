@@ -151,10 +151,13 @@ func (n *Node) hasFormerWrite(code chain.ShardCode) bool {
 	return slices.ContainsFunc(n.formerWriters, func(s *store) bool { return n.catalog.Stores[s.code].Shard == code })
 }
 
-// recordFormerWrite follows a write that has outlasted its store's move, and may be the only state of the shard.
+// recordFormerWrite follows a write that has outlasted its store's move, and may be its first state on this disk.
 func (n *Node) recordFormerWrite(s *store) {
 	n.formerWriters = slices.DeleteFunc(n.formerWriters, func(other *store) bool { return other == s })
-	if summary, _ := n.Disk.GetRecord(s.code); summary != nil && n.getStore(s.code) == nil && !n.isFormerStore(s.code) {
+	isListed := slices.ContainsFunc(n.formerShards, func(former formerShard) bool {
+		return slices.ContainsFunc(former.entries, func(e *wire.Entry) bool { return e.Store == s.code })
+	})
+	if summary, _ := n.Disk.GetRecord(s.code); summary != nil && n.getStore(s.code) == nil && !isListed {
 		n.startIncarnation()
 	}
 }

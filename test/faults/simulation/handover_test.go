@@ -95,3 +95,12 @@ func TestPromisesHoldWhenPlacementsSkipMoves(t *testing.T) {
 	runFewerSeeds(t, runHandoverSeed,
 		"ack", "answer", "move skipped", "placements merged", "move finished", "shard deleted")
 }
+
+// In these seeds a store's first write ends after its shard has moved away, beside another store that has a state.
+func TestFormerReplicaListsAStoreWhoseFirstWriteOutlastsTheMove(t *testing.T) {
+	for _, seed := range []uint64{106159, 106218} {
+		if err := runHandoverSeed(seed).failure; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
