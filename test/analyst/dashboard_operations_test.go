@@ -1,6 +1,7 @@
 package analyst_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -168,23 +169,30 @@ func checkUnconfirmedClearing(p *page, cluster *localcluster.Cluster) {
 	p.waitForCount("[role=alert]", 0)
 }
 
-func checkCentralRestore(p *page, cluster *localcluster.Cluster) {
-	f, backupDirectory := accessFixture{p.t.(*testing.T), cluster}, filepath.Join(p.t.TempDir(), "backups")
+// restoreAggregators restores every aggregator from a new backup, and leaves the gateways stopped.
+func restoreAggregators(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) {
+	f, backupDirectory := accessFixture{t, cluster}, filepath.Join(t.TempDir(), "backups")
 	f.runCommand(0, "backup --chain-dir . --to "+backupDirectory)
 	for _, node := range cluster.ListNodes() {
-		requireNoError(p.t, node.Stop())
+		requireNoError(t, node.Stop())
 	}
 	for _, aggregator := range cluster.Aggregators {
-		requireNoError(p.t, aggregator.Wipe())
+		requireNoError(t, aggregator.Wipe())
 		f.runCommand(0, fmt.Sprintf("restore --from %s --bundle %s --data-dir %s --catalog %s --issued authority/issued.json",
 			backupDirectory, aggregator.BundleDirectory, aggregator.DataDirectory, catalogfile.FileName))
 	}
-	requireNoError(p.t, cluster.StartAggregators(p.ctx))
+	requireNoError(t, cluster.StartAggregators(ctx))
+}
+
+func checkCentralRestore(p *page, cluster *localcluster.Cluster) {
+	restoreAggregators(p.ctx, p.t.(*testing.T), cluster)
 	p.openPage("from=2027-01-04&coverage=open#token=" + p.token)
 	p.waitForText("#total-sales", "Sales Unavailable")
+	p.waitForText("#coverage", "Unavailable", "2 stores unavailable")
+	p.waitForText("#live", "Not updating")
 	const cause = "has not reconnected since a central restore"
 	p.waitForText("#connection", cause)
-	p.waitForText("#series", cause)
+	p.waitForText("#series", "Unavailable", cause)
 
 	requireNoError(p.t, cluster.Gateways[1].Start())
 	p.waitForText("#total-sales", "Sales 112.00")

@@ -275,6 +275,10 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 		}
 	}
 
+	restoreAggregators(t.Context(), t, cluster)
+	reply, _ = server.callEndpoint("POST /v1/query", analyst, "{"+dates+`,"allow_partial":true}`, 200)
+	requireSubstrings(t, reply, `"status":"partial"`, `"rows":[]`, `"unavailable":["N1","N2","S1"]`, `"versions":{}`)
+
 	cluster.Aggregators[1].Kill()
 	cluster.Aggregators[2].Kill()
 	reply, _ = server.callEndpoint("POST /v1/query", analyst, "{"+dates+"}", 503)
