@@ -252,7 +252,7 @@ func (e *engine) isImportedVoid(entry *RejectedEntry) (bool, error) {
 // addPossibleOriginalDays makes gaps of the days on which the original of entry, whose id is not recorded, can be
 // recorded under an id of another origin.
 func (e *engine) addPossibleOriginalDays(entry *RejectedEntry, originalID string) {
-	origin := originTill
+	origin, datedID := originTill, originalID
 	switch {
 	case entry.HasDerivedID:
 		origin = originImport
@@ -261,14 +261,14 @@ func (e *engine) addPossibleOriginalDays(entry *RejectedEntry, originalID string
 	case entry.Sequence <= e.state.Unmarked.LastRejection && hasDerivedForm(originalID):
 		origin = originUnmarked
 	case entry.isAnyVoid(): // The date in a till's id is too weak a reason to let a void be lost.
-		originalID = ""
+		datedID = ""
 	}
 	instant, _ := e.store.Calendar.GetDayBounds(entry.Day)
 	if entry.Transaction != nil {
 		instant = entry.Transaction.Time
 	}
-	days := e.getOriginalDays(originalID, instant.Unix(), origin)
-	for day := range e.selectOriginDays(days, origin.getOthers()).iterateDays {
+	days := e.getOriginalDays(datedID, instant.Unix(), origin)
+	for day := range e.selectOriginDays(days, origin.getOthers(entry.ID, originalID)).iterateDays {
 		if !slices.Contains(entry.RevisedDays, day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) {
 			entry.RevisedDays, entry.HidesNoAmount, e.rejected.needsSnapshot = append(entry.RevisedDays, day), false, true
 		}

@@ -28,17 +28,27 @@ const (
 	// an import's.
 	originUnmarked
 	originUnmarkedImport
+	// originUnmarkedWatcher accompanies originUnmarked on a day that has a lane with a watcher's spelling of ids.
+	originUnmarkedWatcher
 )
 
-// getOthers returns the origins that may have given another id to the original of a refund of origin o. A store is
-// taken to have kept its sources across the upgrade, or each would have flags for one correction window.
-func (o originSet) getOthers() originSet {
-	return map[originSet]originSet{
+// getOthers returns the origins that may have given another id to the original of a refund of origin o, which has id
+// and names originalID. Only the spelling of these ids separates it from unmarked records, or each store would have
+// flags for one correction window after the upgrade.
+func (o originSet) getOthers(id, originalID string) originSet {
+	others := map[originSet]originSet{
 		originTill:     originImport | originWatcher | originUnmarkedImport,
 		originImport:   originTill | originWatcher | originUnmarked,
 		originWatcher:  originTill | originImport,
 		originUnmarked: originImport,
 	}[o]
+	if o&(originTill|originUnmarked) != 0 && !hasDerivedForm(originalID) {
+		others |= originUnmarkedImport
+		if !hasDerivedForm(id) {
+			others |= originUnmarkedWatcher
+		}
+	}
+	return others
 }
 
 // dayOrigins describes the records that are dated on one day.
@@ -57,8 +67,10 @@ type unmarkedRecords struct {
 	LogEnd txlog.Position `json:"log_end"`
 	// LastRejection is the last sequence of its rejected list.
 	LastRejection int64 `json:"last_rejection,omitempty"`
-	// ImportableDays were unverified or had control totals, as each imported day does.
+	// ImportableDays were unverified, or had control totals and mostly late records among those of one derived form.
 	ImportableDays daySet `json:"importable_days,omitempty"`
+	// WatchableDays have a lane whose ids are all dated and of the derived form.
+	WatchableDays daySet `json:"watchable_days,omitempty"`
 }
 
 // getOrigin returns the origin of r, which is not derived.
@@ -70,12 +82,15 @@ func (e *engine) getOrigin(r *link.Record) originSet {
 		return originWatcher
 	case txlog.Position(r.Sequence) > unmarked.LogEnd:
 		return originTill
-	// A till posts at once, to within the error of its clock.
-	case r.ReceivedAt.Sub(time.Unix(r.Time, 0)) > link.MaxVoidLead && unmarked.ImportableDays.contains(e.getDay(r.Time)) &&
-		hasDerivedForm(r.ID):
+	case hasArrivedLate(r) && unmarked.ImportableDays.contains(e.getDay(r.Time)) && hasDerivedForm(r.ID):
 		return originUnmarkedImport
 	}
 	return originUnmarked
+}
+
+// hasArrivedLate reports whether r arrived later than a till posts: at once, to within the error of its clock.
+func hasArrivedLate(r *link.Record) bool {
+	return r.ReceivedAt.Sub(time.Unix(r.Time, 0)) > link.MaxVoidLead
 }
 
 // hasDerivedForm reports whether id is spelled as an import spells a dated id or a plain receipt number. Most tills'
@@ -97,7 +112,11 @@ func (e *engine) noteOrigin(r *link.Record) {
 		noted.First = position
 	}
 	if !r.IsDerived() {
-		noted.Origins |= e.getOrigin(r)
+		origin := e.getOrigin(r)
+		if origin == originUnmarked && e.state.Unmarked.WatchableDays.contains(day) {
+			origin |= originUnmarkedWatcher
+		}
+		noted.Origins |= origin
 	}
 	e.state.Origins[day] = dayOrigins{
 		Origins: noted.Origins, First: min(noted.First, position), Last: max(noted.Last, position),
@@ -108,15 +127,50 @@ func (e *engine) noteOrigin(r *link.Record) {
 // upgradeOrigins notes the records of a log without marks.
 func (e *engine) upgradeOrigins() error {
 	e.state.Unmarked = unmarkedRecords{LogEnd: e.log.GetEnd(), LastRejection: e.rejected.LastSequence}
-	days := &e.state.Unmarked.ImportableDays
-	days.addAll(e.state.UnverifiedDays)
-	for day := range e.state.ControlTotals {
-		days.add(day, day)
+	positions := txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}
+	if err := e.classifyUnmarkedDays(positions); err != nil {
+		return err
 	}
-	return e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *link.Record) error {
+	return e.scanRecords(positions, func(r *link.Record) error {
 		e.noteOrigin(r)
 		return nil
 	})
+}
+
+// classifyUnmarkedDays sets the ImportableDays and WatchableDays of state.Unmarked from the records at positions.
+func (e *engine) classifyUnmarkedDays(positions txlog.Range) error {
+	type idSeries struct {
+		day     cell.Day
+		lane    string
+		hasDate bool
+	}
+	lateSurplus, hasOtherForm := map[idSeries]int{}, map[idSeries]bool{}
+	err := e.scanRecords(positions, func(r *link.Record) error {
+		if r.IsDerived() {
+			return nil
+		}
+		key := receipt.ParseID(cmp.Or(mapping.GetBaseID(r.ID), r.ID))
+		switch series := (idSeries{e.getDay(r.Time), key.Lane, key.Date != ""}); {
+		case !hasDerivedForm(r.ID):
+			hasOtherForm[series] = true
+		case hasArrivedLate(r):
+			lateSurplus[series]++
+		default:
+			lateSurplus[series]--
+		}
+		return nil
+	})
+	unmarked := &e.state.Unmarked
+	unmarked.ImportableDays.addAll(e.state.UnverifiedDays)
+	for series, surplus := range lateSurplus {
+		if _, hasTotals := e.state.ControlTotals[series.day]; hasTotals && surplus > 0 {
+			unmarked.ImportableDays.add(series.day, series.day)
+		}
+		if series.hasDate && !hasOtherForm[series] {
+			unmarked.WatchableDays.add(series.day, series.day)
+		}
+	}
+	return err
 }
 
 // scanDay visits the retained transactions from position first to last that are dated on day. isWhole is false if the
@@ -159,6 +213,9 @@ func (e *engine) getOriginalDays(originalID string, unixTime int64, origin origi
 	days := cell.DayRange{First: e.getFirstRevisableDay(unixTime), Last: e.getDay(unixTime)}
 	date, hasDate := receipt.ParseID(originalID).GetDay()
 	if !hasDate {
+		date, hasDate = findEmbeddedDate(originalID, cell.DayRange{First: days.First - 1, Last: days.Last + 1})
+	}
+	if !hasDate {
 		return days
 	}
 	year, month, dayOfMonth := date.Time().Date()
@@ -171,6 +228,19 @@ func (e *engine) getOriginalDays(originalID string, unixTime int64, origin origi
 		}
 	}
 	return cell.DayRange{First: max(days.First, dated.First), Last: min(days.Last, dated.Last)}
+}
+
+// findEmbeddedDate returns the only one of days that id contains as YYYYMMDD. Eight other digits match one of a month's
+// days with a probability of 3 in 10 million.
+func findEmbeddedDate(id string, days cell.DayRange) (date cell.Day, isFound bool) {
+	matchCount := 0
+	for start := 0; start+len(receipt.IDDateLayout) <= len(id); start++ {
+		day, isDate := receipt.Key{Date: id[start : start+len(receipt.IDDateLayout)]}.GetDay()
+		if isDate && days.First <= day && day <= days.Last {
+			date, matchCount = day, matchCount+1
+		}
+	}
+	return date, matchCount == 1
 }
 
 // checkOrigins follows the fold of each release. It also forgets the days whose records are deleted.

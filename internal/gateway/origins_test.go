@@ -41,6 +41,14 @@ func (s *testStore) sendFrom(origin originSet, transactions ...simulate.Transact
 	s.requireNoError(err)
 }
 
+func (s *testStore) upgradeFromUnmarkedLog() {
+	e := s.engine
+	e.state.Version, e.state.Origins, e.ingestMutex = 8, nil, nil
+	s.requireNoError(e.saveCheckpoint())
+	s.replaceDisk(s.disk.CopyFiles())
+	s.settle()
+}
+
 // newUpgradedStore has sales, which arrived at arrival and have control totals, in a directory of state version 8.
 func newUpgradedStore(
 	t *testing.T, arrival time.Duration, sales []simulate.Transaction, rejected ...simulate.Transaction,
@@ -54,11 +62,7 @@ func newUpgradedStore(
 	s.advanceTo(2*oneDay + 8*time.Hour)
 	s.sendForCodes(false, rejected...)
 	s.closeWithCount(1, int64(len(sales)))
-	e := s.engine
-	e.state.Version, e.state.Origins, e.ingestMutex = 8, nil, nil
-	s.requireNoError(e.saveCheckpoint())
-	s.replaceDisk(s.disk.CopyFiles())
-	s.settle()
+	s.upgradeFromUnmarkedLog()
 	if s.isFlagged(1) {
 		t.Fatal("the upgrade has flagged day 1")
 	}
@@ -80,7 +84,13 @@ func TestTillsVoidOfAnUnmarkedImportFlagsItsDay(t *testing.T) {
 		arrival   time.Duration
 		idFormat  string
 		isFlagged bool
-	}{{2 * oneDay, derivedIDFormat, true}, {0, derivedIDFormat, false}, {2 * oneDay, tillIDFormat, false}} {
+	}{
+		{2 * oneDay, derivedIDFormat, true},
+		{0, derivedIDFormat, true}, // A relay has watched them.
+		{0, "5%.0s%d", false},
+		{0, tillIDFormat, false},
+		{2 * oneDay, tillIDFormat, false},
+	} {
 		s := newUpgradedStore(t, c.arrival, newReceipts(c.idFormat))
 		s.sendForCodes(false, newVoid("void", "T0010", 2*oneDay+8*time.Hour))
 		s.settle()

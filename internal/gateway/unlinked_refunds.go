@@ -12,8 +12,8 @@ import (
 
 // unlinkedRefund stands for the returns and voids with lines of one day that can have their originals on saleDays.
 type unlinkedRefund struct {
-	origin   originSet
-	saleDays cell.DayRange
+	saleOrigins originSet
+	saleDays    cell.DayRange
 }
 
 // loadUnlinkedRefunds returns the refunds of day that name an id which is not recorded.
@@ -27,7 +27,8 @@ func (e *engine) loadUnlinkedRefunds(day cell.Day) (refunds []unlinkedRefund, _ 
 			return nil
 		}
 		original, err := e.links.FindTransaction(r.OriginalID)
-		refund := unlinkedRefund{e.getOrigin(r), e.getOriginalDays(r.OriginalID, r.Time, e.getOrigin(r))}
+		origin := e.getOrigin(r)
+		refund := unlinkedRefund{origin.getOthers(r.ID, r.OriginalID), e.getOriginalDays(r.OriginalID, r.Time, origin)}
 		if original == nil && !slices.Contains(refunds, refund) {
 			refunds = append(refunds, refund)
 		}
@@ -46,24 +47,29 @@ func (e *engine) checkUnlinkedRefunds(day cell.Day) error {
 	if day >= e.getDay(e.builder.releasedThrough) {
 		return nil
 	}
-	var saleDays daySet
+	var saleDays, possibleDays daySet
 	window := cell.DayRange{First: day - cell.Day(e.catalog.CorrectionWindowDays) - 1, Last: day}
+	isWithheld := e.builder.withholding.contains(day)
 	saved, received := e.state.UnlinkedDays[day], e.state.Received[day]
-	if (received.UnlinkedCount > 0 || !received.UnlinkedVoids.IsZero()) && e.hasSeveralOrigins(window) {
+	hasUnlinkedRefund := received.UnlinkedCount > 0 || !received.UnlinkedVoids.IsZero()
+	if hasUnlinkedRefund && (len(saved) > 0 || e.hasSeveralOrigins(window)) {
 		refunds, err := e.loadUnlinkedRefunds(day)
 		if err != nil {
 			return err
 		}
 		for _, refund := range refunds {
-			days := e.selectOriginDays(refund.saleDays, refund.origin.getOthers())
-			if len(days) > 0 && e.builder.withholding.contains(day) {
-				days = e.selectOriginDays(window, refund.origin.getOthers())
+			days := e.selectOriginDays(refund.saleDays, refund.saleOrigins)
+			if len(days) > 0 && isWithheld {
+				days = e.selectOriginDays(window, refund.saleOrigins)
+			}
+			if refund.saleDays.First <= refund.saleDays.Last {
+				possibleDays.add(refund.saleDays.First, refund.saleDays.Last)
 			}
 			saleDays.addAll(days)
 		}
 	}
 	for saleDay := range saved.iterateDays { // Only the arrival of the original ends a doubt, and no deletion.
-		if !e.hasAllRecords(saleDay) || !e.hasAllRecords(day) {
+		if !e.hasAllRecords(day) || !e.hasAllRecords(saleDay) && (isWithheld || possibleDays.contains(saleDay)) {
 			saleDays.add(saleDay, saleDay)
 		}
 	}

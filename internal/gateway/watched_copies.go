@@ -15,6 +15,8 @@ import (
 const (
 	// chanceShiftCount is the number of shifts in time, in each direction, that measure the pairs that chance gives.
 	chanceShiftCount = 50
+	// nearShiftCount is the number of shifts by minutes that stay within a rush hour.
+	nearShiftCount = 3
 	// chanceDeviationCount is the number of standard deviations by which the pairs must exceed those.
 	chanceDeviationCount = 4
 )
@@ -25,27 +27,48 @@ type copyKey struct {
 	shopper basket.Shopper
 }
 
-// countEvidentPairs returns how many of watched have the key of one of posted, in steps of stepSeconds, or 0 if chance
-// explains them.
-func countEvidentPairs(watched, posted []copyKey, stepSeconds int64) int {
-	isPosted := make(map[copyKey]bool, len(posted))
-	for _, key := range posted {
+// countKeys returns the number of each of keys, whose times are divided by stepSeconds.
+func countKeys(keys []copyKey, stepSeconds int64) map[copyKey]int {
+	counts := make(map[copyKey]int, len(keys))
+	for _, key := range keys {
 		key.UnixTime /= stepSeconds
-		isPosted[key] = true
+		counts[key]++
 	}
-	countPairs := func(shift int64) (count int) {
-		for _, key := range watched {
-			key.UnixTime = key.UnixTime/stepSeconds + shift
-			if isPosted[key] {
-				count++
-			}
+	return counts
+}
+
+// countEvidentPairs returns how many of watched each have the key of another one of posted, in steps of stepSeconds, or
+// 0 if chance explains them. Many shifts measure the rare pairs of a quiet store. Shifts by minutes leave a rush hour,
+// so the nearest ones, towards the side with more posted receipts, give a second estimate.
+func countEvidentPairs(watched, posted []copyKey, stepSeconds int64) int {
+	const firstShift = 2 // A rounded time is one step away.
+	postedCounts, stepCounts := countKeys(posted, stepSeconds), map[int64]int{}
+	for key, count := range postedCounts {
+		stepCounts[key.UnixTime] += count
+	}
+	var count, wideCount, nearCount int
+	for key, watchedCount := range countKeys(watched, stepSeconds) {
+		countPairs := func(shift int64) int {
+			shifted := key
+			shifted.UnixTime += shift
+			return min(watchedCount, postedCounts[shifted])
 		}
-		return count
+		count += countPairs(0)
+		for shift := int64(firstShift); shift < firstShift+chanceShiftCount; shift++ {
+			wideCount += countPairs(shift) + countPairs(-shift)
+		}
+		var earlierCount, laterCount, laterSurplus int
+		for shift := int64(firstShift); stepSeconds > 1 && shift < firstShift+nearShiftCount; shift++ {
+			earlierCount, laterCount = earlierCount+countPairs(-shift), laterCount+countPairs(shift)
+			laterSurplus += stepCounts[key.UnixTime+shift] - stepCounts[key.UnixTime-shift]
+		}
+		if laterSurplus > 0 {
+			nearCount += laterCount
+		} else {
+			nearCount += earlierCount
+		}
 	}
-	count, chanceCount := countPairs(0), 0.0
-	for shift := int64(2); count > 0 && shift < 2+chanceShiftCount; shift++ { // A rounded time is one step away.
-		chanceCount += float64(countPairs(shift)+countPairs(-shift)) / (2 * chanceShiftCount)
-	}
+	chanceCount := max(float64(wideCount)/(2*chanceShiftCount), float64(nearCount)/nearShiftCount)
 	if chanceCount > 0 && float64(count) <= chanceCount+1+chanceDeviationCount*math.Sqrt(chanceCount) {
 		return 0
 	}

@@ -41,8 +41,10 @@ func TestAnonymousWatchedCopyWithAnUnrelatedLaneNameCountsOnce(t *testing.T) {
 		strings.Replace(journalHeader, "\n", ",OriginalDate\n", 1)+repeatRow(journalRow+",", 10, 1))
 	for _, id := range []string{"Front-20270104-10", "103-20270104-10", "3-20270104-5010", "Front-20270104-5010"} {
 		line := strings.TrimSpace(strings.Replace(repeatRow(liveSale, 10, 1), "T0010", id, 1))
-		if report := s.postLines(string(MarkDerivedID([]byte(line)))); report.Accepted != 0 {
-			t.Errorf("the report for %s is %+v, expected none accepted", id, report)
+		report := s.postLines(string(MarkDerivedID([]byte(line))))
+		if report.Accepted != 0 || report.Duplicates != 0 || len(report.Rejected) != 1 ||
+			report.Rejected[0].Code != "conflict" {
+			t.Errorf("the report for %s is %+v, expected one conflict", id, report)
 		}
 	}
 }

@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+func TestOneLateSaleMakesNoUnmarkedImport(t *testing.T) {
+	// Only the first sale is over 10 minutes late.
+	s := newUpgradedStore(t, oneDay+time.Hour+11*time.Minute, newReceipts("5%.0s%d"))
+	s.tradeOnDay(3)
+	s.send(newReturn("7", "8", 3*oneDay+time.Hour, 100))
+	s.advanceTo(4*oneDay + 8*time.Hour)
+	s.settle()
+	s.requireFlaggedDays(3)
+}
+
+func TestUnmarkedReturnOfAnUnmarkedImportFlagsBothDays(t *testing.T) {
+	for idFormat, expected := range map[string][]int{tillIDFormat: {1, 2}, derivedIDFormat: nil} {
+		s := newTestStore(t)
+		s.tradeOnDay(0)
+		s.tradeOnDay(2)
+		s.send(newReceipts(derivedIDFormat)...)
+		s.closeWithCount(1, 20)
+		s.send(newReturn("return", formatReceiptID(idFormat, 1, 99), 2*oneDay+time.Hour, 100))
+		s.upgradeFromUnmarkedLog()
+		s.advanceTo(3*oneDay + 8*time.Hour)
+		s.settle()
+		s.requireFlaggedDays(2, expected...)
+	}
+}
+
+func TestTillWithTheSpellingOfAWatcherKeepsItsUnmarkedDaysExact(t *testing.T) {
+	s := newUpgradedStore(t, 0, newReceipts(derivedIDFormat))
+	s.sendForCodes(false, newVoid(formatReceiptID(derivedIDFormat, 2, 1), "T0010", 2*oneDay+8*time.Hour))
+	s.settle()
+	if s.isFlagged(1) {
+		t.Error("day 1 is flagged, although its ids are spelled like that of the void")
+	}
+}
+
+func TestDateWithinAnUnknownIDNarrowsTheFlaggedDays(t *testing.T) {
+	s := newStoreWithOrigin(t, originImport)
+	s.send(newReturn("return", formatReceiptID("T42%s%04d", 1, 10), 4*oneDay+time.Hour, 100))
+	s.advanceTo(5*oneDay + 8*time.Hour)
+	s.settle()
+	s.requireFlaggedDays(4, 1, 4)
+}
+
+func TestDeletedDayLosesTheFlagThatOnlyHidAWithheldReturn(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	last := s.engine.catalog.CorrectionWindowDays + 3
+	for offset := 1; offset < last; offset++ {
+		instant := time.Duration(offset)*oneDay + time.Hour
+		s.advanceTo(instant)
+		s.sendFrom(originImport, newSales(fmt.Sprint("other-", offset), 20, instant)...)
+		s.settle()
+		s.syncCentral()
+	}
+	instant := time.Duration(last)*oneDay + time.Hour
+	s.advanceTo(instant)
+	s.send(newSale("only", instant, 100), newReturn("return", formatReceiptID(tillIDFormat, last-2, 10), instant, 100))
+	s.advanceTo(instant + oneDay)
+	if !s.isFlagged(4) {
+		t.Fatal("day 4 is exact, so the flags show the day of a withheld return's sale")
+	}
+	for offset := last + 1; offset < last+8; offset++ {
+		s.syncCentral()
+		s.advanceTo(time.Duration(offset)*oneDay + 2*time.Hour)
+		if offset > last+2 {
+			s.send(newSales(fmt.Sprint("till-", offset), 20, time.Duration(offset)*oneDay+2*time.Hour)...)
+		}
+	}
+	s.requireDeleted("other-4-0")
+	s.settle()
+	s.requireFlaggedDays(last - 4)
+	if !s.isFlagged(last - 2) {
+		t.Error("the day of the sale is exact")
+	}
+}
+
+func TestReturnOfAnUndatedIDFlagsOnlyItsSalesDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[1 2 3 4\] are unverified, expected \[2 4\]`) {
+		return
+	}
+	s := newStoreWithOrigin(t, originImport)
+	s.send(newReturn("return", "T0010", 4*oneDay+time.Hour, 100)) // It means a sale of day 2.
+	s.advanceTo(5*oneDay + 8*time.Hour)
+	s.settle()
+	s.requireFlaggedDays(4, 2, 4)
+}
+
+func TestVoidWithAPlainNumberFlagsTheDayOfAnUnmarkedWatchedSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is exact without the void`) {
+		return
+	}
+	s := newUpgradedStore(t, 0, newReceipts(derivedIDFormat))
+	s.sendForCodes(false, newVoid(formatReceiptID("9-%s-%d", 2, 1), "5010", 2*oneDay+8*time.Hour))
+	s.settle()
+	if !s.isFlagged(1) {
+		t.Error("day 1 is exact without the void")
+	}
+}
+
+func TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[1 3\] are unverified, expected \[\]`) {
+		return
+	}
+	s := newUpgradedStore(t, 2*oneDay, newReceipts("5%.0s%d"))
+	s.tradeOnDay(3)
+	s.send(newReturn("7", "8", 3*oneDay+time.Hour, 100))
+	s.advanceTo(4*oneDay + 8*time.Hour)
+	s.settle()
+	s.requireFlaggedDays(3)
+}

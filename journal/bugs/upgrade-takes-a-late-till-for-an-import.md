@@ -1,0 +1,15 @@
+# The upgrade took a late till for an import
+
+**Found by** an independent tester (a model), before the release.
+
+**Symptom.** A store that had never imported had plain receipt numbers, control totals and one late sale a day. After the upgrade, a return of an unknown receipt made all those days unverified for good.
+
+**Cause.** One late record of a derived form marked its day as possibly imported.
+
+**Fix.** A verified day is importable only if most records of one lane and id form arrived late. A day that was unverified stays importable.
+
+**Cost.** A few imported receipts among a till's timely ones of the same lane and form now count as the till's.
+
+**Open.** A till that uploads plain numbers nightly leaves the same log as an import, whose days must be flagged. `gateway.TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport` is marked.
+
+**Test.** `gateway.TestOneLateSaleMakesNoUnmarkedImport`.
