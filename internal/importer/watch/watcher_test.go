@@ -75,9 +75,11 @@ func (f *fixture) getCatalog(ctx context.Context) (*chain.Catalog, error) {
 	f.mutex.Lock()
 	catalog, delay, err := f.catalog, f.catalogDelay, f.catalogError
 	f.mutex.Unlock()
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
+	if delay > 0 { // Under -race, Go 1.26 can crash if a goroutine of a synctest bubble runs a timer that is already due.
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
 	}
 	return catalog, cmp.Or(err, ctx.Err())
 }
