@@ -1,0 +1,49 @@
+package gateway
+
+// Takeovers that lack a record because a program of release 0.5.0 did not write it.
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+// A gateway of 0.5.0 leaves no trace of a resolved rejection, so the misdated line is added only to the outbox.
+func TestReplayWithoutArrivalTimesFlagsAMisdatedLine(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the sales are 8200 cents and day 3 is exact`) {
+		return
+	}
+	s := newSyncedLaneStore(t)
+	s.sendThrough(s.a, newSale("corrected", oneDay+10*time.Hour, 100))
+	s.reportUntil(5*oneDay, s.a, s.b)
+	s.settle()
+	s.syncAsNewProcess()
+	s.a.lines = append(s.a.lines, newSale("misdated", 3*oneDay+10*time.Hour, 100))
+	s.takeOverAt(6 * oneDay)
+	s.reportUntil(8*oneDay, s.a, s.b)
+	s.settle()
+	s.syncAsNewProcess()
+	if cents := s.sumCentral(cell.ViewPartition).SalesCents; cents != 8100 && !s.isFlagged(3) {
+		t.Errorf("the sales are %d cents and day 3 is exact, expected 8100 or a flag", cents)
+	}
+}
+
+func TestSuccessorWithANewBundleFlagsAnUnrecordedLaneDeletion(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is exact without the unsent sales`) {
+		return
+	}
+	s := newSyncedLaneStore(t)
+	s.a.lines = append(s.a.lines, s.b.lines...) // Lane a has copies of the released sales.
+	s.sendThrough(s.b, newSales("unsent", 20, oneDay+10*time.Hour)...)
+	s.editLanes(chain.Lane{ID: "a"})
+	s.config.Catalog.Stores[0].LaneEdits = nil // The command of 0.5.0 records no edit.
+	s.replaceDisk(nil)
+	s.syncAsNewProcess()
+	s.reportUntil(2*oneDay+8*time.Hour, s.a)
+	if !s.isFlagged(1) {
+		t.Error("day 1 is exact without the unsent sales of the deleted lane")
+	}
+}
