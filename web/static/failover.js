@@ -144,7 +144,7 @@ async function monitorAttempt(attempt, otherURLs, maxSilenceMs) {
  * @type {(attempts: Attempt[], signal: AbortSignal) => Promise<null>}
  */
 async function waitForSilence(attempts, signal) {
-  for (let isAnswered = true; isAnswered && !signal.aborted; ) {
+  for (let isAnswered = true; isAnswered && !signal.aborted;) {
     isAnswered = false;
     for (const { baseURL } of attempts) {
       probeAggregator(baseURL).then(() => {
@@ -191,6 +191,7 @@ export async function raceAggregators(fetchReply, maxSilenceMs, signal) {
   let lastReply = null;
   startAttempt(untriedURLs[0]);
   while (outcomes.size > 0) {
+    /** @type {Promise<null>[]} */
     const silences = lastReply && untriedURLs.length === 0 ? [waitForSilence([...outcomes.keys()], signal)] : [];
     const event = await Promise.race([...outcomes.values(), ...monitors, ...silences]);
     if (signal.aborted || event === null) break;
