@@ -1,6 +1,9 @@
-# A new replica answers an empty state after a skipped move (open)
+# A new replica answers an empty state after a skipped move
 
 - **Found by** 1 of 12,000 new seeds of `simulation.TestPromisesHoldWhenPlacementsSkipMoves`. It was not shown on real processes.
-- **Symptom.** A shard jumps from a, b and c to f, d and b without a move. c and f are partly cut off, and a, d and c each crash. f then answers version 0 of a store whose version 36 was answered before.
-- **Cause.** Not established, and no fix was tried. Two of the three new replicas start empty, so R5 and H2 must hold them back until the former replicas have reported.
-- **Test.** `simulation.TestNewReplicaAnswersNoEmptyStateAfterASkippedMove`, expected to fail. It is one seed, so a change of the replicas' timing can hide the bug without fixing it.
+- **Symptom.** A shard jumps from a, b and c to f, d and b without a move. a and c crash, c after it has reported its state. f then answers version 0 of a store whose version 36 was answered before.
+- **Cause.** H2 let a replica recover without the state of a stopped former replica once any member was ready, since that member would have fetched it. But b had stayed ready through the move, and had missed every write. d recovered beside it, and the two were a quorum and f's witnesses.
+- **Wrong guess.** That a's first write had outlasted the move, as in two other seeds. Printing each recovery with its former states showed d's, with c's state pending.
+- **Fix.** The stopped former replica really counts as unreported: the ready members must meet every quorum, or the silent nodes must be too few to be one.
+- **Cost.** After a skipped move, a shard with one ready member waits while two other aggregators are silent, one of them with a newer state.
+- **Test.** `simulation.TestNewReplicaAnswersNoEmptyStateAfterASkippedMove`. It is one seed, so a change of timing can make it miss the case.

@@ -229,12 +229,25 @@ func (n *Node) listFormerSources(s *store) (sources []*peer) {
 	return sources
 }
 
-// awaitsFormerReplica reports whether H2 keeps s from recovering. A former replica that has stopped since its report
-// counts as unreported once a member is ready, which holds each state that was decided before its recovery.
+// canOmitFormerStates reports whether s may recover without the newer states of former replicas that have stopped since
+// their reports. They count as unreported once a member is ready. That member may have been ready, and behind, since
+// before the move, so either the ready members meet every quorum, or too few nodes are unreported to be one.
+func (n *Node) canOmitFormerStates(s *store) bool {
+	ready, silentIDs := s.selectReady(), n.listUnreportedPeers()
+	for _, former := range s.formers {
+		if id := former.peer.id; s.needsFormerState(former) && former.peer.hasReport && !n.catalog.GetAggregator(id).Lost {
+			silentIDs = append(silentIDs, id)
+		}
+	}
+	return ready != 0 && len(n.listFormerSources(s)) == 0 &&
+		(!(^ready).HasMajorityOf(s.shard.Current) || !n.mayHaveMovedTo(s.shard, silentIDs))
+}
+
+// awaitsFormerReplica reports whether H2 keeps s from recovering.
 //
 // R5 does not apply to a sole replica. It waits for the peers' first reports, for as long as they count as responsive.
 func (n *Node) awaitsFormerReplica(s *store) bool {
 	isExpected := func(p *peer) bool { return !p.hasReport && n.GetTime() < p.responsiveUntil }
-	return s.isBehindFormer() && (s.selectReady() == 0 || len(n.listFormerSources(s)) > 0) ||
+	return s.isBehindFormer() && !n.canOmitFormerStates(s) ||
 		s.shard.hasSoleReplica() && slices.ContainsFunc(n.peers, isExpected)
 }

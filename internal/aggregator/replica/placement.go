@@ -16,7 +16,8 @@ import (
 
 // confirmPlacement reports whether R5 lets a store of sh become ready.
 func (n *Node) confirmPlacement(sh *shard) bool {
-	sh.isPlacementConfirmed = sh.isPlacementConfirmed || sh.hasPlacementWitnesses() || !n.mayHaveMovedToUnreported(sh)
+	sh.isPlacementConfirmed = sh.isPlacementConfirmed || sh.hasPlacementWitnesses() ||
+		!n.mayHaveMovedTo(sh, n.listUnreportedPeers())
 	return sh.isPlacementConfirmed
 }
 
@@ -28,13 +29,13 @@ func (sh *shard) hasPlacementWitnesses() bool {
 	return sh.self.unreadyCount < len(sh.stores) || !(^recovered).HasMajorityOf(sh.Current) || sh.FindCommittedSet() != 0
 }
 
-// mayHaveMovedToUnreported reports whether all intact replicas of a later placement can be among the unreported
-// aggregators. A repair gives no zone more replicas than the fullest had, so a lost site counts as one replica.
-func (n *Node) mayHaveMovedToUnreported(sh *shard) bool {
+// mayHaveMovedTo reports whether all intact replicas of another placement can be among the aggregators silentIDs.
+// A repair gives no zone more replicas than the fullest had, so a lost site counts as one replica.
+func (n *Node) mayHaveMovedTo(sh *shard, silentIDs []string) bool {
 	zoneLimit := n.catalog.CountLargestZone(sh.listIDs(sh.Current))
 	zoneLimit = max(zoneLimit, n.catalog.CountLargestZone(sh.listIDs(sh.Next)))
 	replicaCount, zoneCounts := 0, map[string]int{}
-	for _, id := range n.listUnreportedPeers() {
+	for _, id := range silentIDs {
 		zone := n.catalog.GetAggregator(id).GetZone()
 		zoneCounts[zone]++
 		if zoneCounts[zone] <= zoneLimit {

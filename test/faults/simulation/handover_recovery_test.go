@@ -1,16 +1,9 @@
 package simulation
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/storesum/storesum/internal/knownbug"
-)
-
-// See journal/bugs/new-replica-answers-empty-after-a-skipped-move.md.
+// In this seed the only ready member has stayed through the move, and is behind. Both holders of the acked state stop.
 func TestNewReplicaAnswersNoEmptyStateAfterASkippedMove(t *testing.T) {
-	if knownbug.ExpectFailure(t, `answered \{Epoch:0 Version:0\} after`) {
-		return
-	}
 	if err := runHandoverSeed(109032).failure; err != nil {
 		t.Error(err)
 	}
