@@ -67,3 +67,38 @@ func TestLaneThatIsListedForANewSeasonHasLostNothing(t *testing.T) {
 	s.requireGaps("")
 	s.requireUnverifiedDays("")
 }
+
+func TestBackdatedEndOfALostLaneFlagsTheWindowBeforeTheLoss(t *testing.T) {
+	for _, lastOffset := range []int{3, 6} {
+		s := newSyncedLaneStore(t)
+		s.config.Catalog.CorrectionWindowDays = 3
+		s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b"})
+		s.reportUntil(3*oneDay+10*time.Hour, s.a, s.b)
+		editTime := time.Duration(lastOffset+2)*oneDay + 10*time.Hour
+		s.reportUntil(editTime, s.a)
+		s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b", To: new(getTestDay(lastOffset))})
+		s.reportUntil(editTime+oneDay, s.a)
+		if !s.isFlagged(0) {
+			t.Errorf("to=%d: day 0 is not flagged; the gaps are %q", lastOffset, s.formatGaps())
+		}
+	}
+}
+
+func TestBackdatedEndOfAReportingLaneAwaitsItsNextClaim(t *testing.T) {
+	const claimTime = 3*oneDay + 10*time.Hour
+	for _, isLost := range []bool{false, true} {
+		s := newSyncedLaneStore(t)
+		s.reportUntil(claimTime, s.a, s.b)
+		s.advanceTo(claimTime + 5*time.Second)
+		s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b", To: new(getTestDay(2))})
+		s.restart(s.disk.CopyFiles())
+		s.syncAsNewProcess()
+		if !isLost {
+			s.reportUntil(claimTime+10*time.Second, s.b)
+		}
+		s.reportUntil(5*oneDay+8*time.Hour, s.a)
+		if s.isFlagged(1) != isLost {
+			t.Errorf("isLost=%t: isFlagged(1)=%t; the gaps are %q", isLost, !isLost, s.formatGaps())
+		}
+	}
+}

@@ -20,6 +20,8 @@ const (
 	maxRemovedConflictIDCount = 1 << 16
 	// maxLoggedConflictCount keeps rejectedChanges.Conflicts within one log record.
 	maxLoggedConflictCount = 1024
+	// maxMalformedTimeCount bounds laneState.MalformedTimes. An id past it can get a false conflict.
+	maxMalformedTimeCount = 1 << 14
 )
 
 // conflictRange stands for the removed conflicts past those limits, of all ids whose hashes have the same low 16 bits.
@@ -149,19 +151,39 @@ func (e *engine) addVoidOfConflict(rejected *Rejection, transaction *pos.Transac
 }
 
 // rejectMalformed returns the rejection of line, or the error of a lookup. If its id is taken, it may be a conflict
-// too, which a later void can mean. Without a time, it may follow the id's owner at once.
-func (e *engine) rejectMalformed(line *pos.Line, originalID string) error {
+// too, which a later void can mean. Without a time, it may follow the id's owner at once. The owner may also be
+// its correction, if a lane delivers it again.
+func (e *engine) rejectMalformed(line *pos.Line, originalID string, arrived *arrival) error {
 	rejected := newRejection(CodeInvalid, "%v", line.Err)
 	if line.ID == "" || line.Type == pos.Void {
 		return e.addOriginalDay(rejected, &pos.Transaction{Type: line.Type, OriginalID: originalID})
 	}
 	owner, err := e.links.FindOriginal(line.ID)
-	if owner != nil && line.Time.IsZero() {
+	lanes, idHash := &e.state.Lanes, link.HashID(line.ID)
+	switch {
+	case owner == nil:
+		if err == nil && lanes.addMalformedTime(idHash, arrived.confirmation.Time) {
+			e.needsCheckpoint = true
+		}
+	case arrived.hasConfirmation() && arrived.confirmation.Time <= lanes.MalformedTimes[idHash]:
+	case line.Time.IsZero():
 		rejected.conflictTime = owner.Time + 1
-	} else if owner != nil && line.Time.Unix() != owner.Time {
+	case line.Time.Unix() != owner.Time:
 		rejected.conflictTime = line.Time.Unix()
 	}
 	return cmp.Or(err, error(rejected))
+}
+
+// addMalformedTime reports whether it has changed MalformedTimes. confirmationTime is 0 if it is not known.
+func (s *laneState) addMalformedTime(idHash uint64, confirmationTime int64) bool {
+	if confirmationTime <= s.MalformedTimes[idHash] || len(s.MalformedTimes) >= maxMalformedTimeCount {
+		return false
+	}
+	if s.MalformedTimes == nil {
+		s.MalformedTimes = map[uint64]int64{}
+	}
+	s.MalformedTimes[idHash] = confirmationTime
+	return true
 }
 
 // addMalformedConflict saves conflict unless it is listed, so that a repeated line writes nothing.

@@ -214,7 +214,7 @@ func (e *engine) ingestLine(
 		return nil, originalErr
 	}
 	if line.Err != nil {
-		return nil, e.rejectMalformed(line, originalID)
+		return nil, e.rejectMalformed(line, originalID, arrived)
 	}
 	transaction := line.Transaction
 	if prepared.hashes.folded != basket.Anonymous {

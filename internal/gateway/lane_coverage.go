@@ -28,6 +28,9 @@ type laneState struct {
 	Edits       laneEdits  `json:"edits,omitzero"`
 	Judged      judgedTime `json:"judged,omitzero"`
 	Losses      laneLosses `json:"losses,omitzero"`
+	// MalformedTimes has, by the hash of an id, the latest confirmation of a malformed line that preceded the id's owner,
+	// in Unix seconds.
+	MalformedTimes map[uint64]int64 `json:"malformed_times,omitempty"`
 	// ClearedThrough has, for each day that was cleared before its end, the time that was released by then, in Unix
 	// seconds. The lanes must report the rest of that day.
 	ClearedThrough map[cell.Day]int64 `json:"cleared_through,omitempty"`
@@ -103,6 +106,9 @@ func (e *engine) refreshLaneCoverage() {
 	}
 	e.uncoverPendingDays()
 	e.noteEndedLanes()
+	maps.DeleteFunc(e.state.Lanes.MalformedTimes, func(_ uint64, unixTime int64) bool {
+		return e.getDay(unixTime) < e.getReplayStart()
+	})
 	maps.DeleteFunc(e.state.Lanes.ClearedThrough, func(day cell.Day, since int64) bool {
 		return day < e.getDay(through) && (e.state.Lanes.CoveredDays.contains(day) || e.isCoveredBetween(day, since, through))
 	})

@@ -63,6 +63,14 @@ func (e *engine) applyLaneEdit(previous, next []chain.Lane, recordingSince int64
 			lanes.Edits.Days.add(day, day)
 		}
 	}
+	for _, listed := range next { // The release at which noteEndedLanes would judge a backdated "to" may be past.
+		isEdited := slices.ContainsFunc(previous, func(old chain.Lane) bool {
+			return old.ID == listed.ID && listed.To != nil && (old.To == nil || *old.To != *listed.To)
+		})
+		if isEdited && recordingSince != 0 && *listed.To+1 < e.getDay(now.Unix()) {
+			e.noteEndedLane(listed, e.getDay(recordingSince))
+		}
+	}
 }
 
 // removeLaneFromDay follows an edit after which the lane id is not expected on day, which has run from start to end.

@@ -8,7 +8,15 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/lane"
+)
+
+const (
+	// maxLiveClaimAge is the age up to which a lane's last claim shows that it is running. An idle one claims every 10 s.
+	maxLiveClaimAge = time.Minute
+	// awaitedClaimTimeout is how long such a lane has for its next claim after an edit has ended it.
+	awaitedClaimTimeout = 24 * time.Hour
 )
 
 // laneLosses is the part of a checkpoint that follows from the lanes' losses.
@@ -17,6 +25,8 @@ type laneLosses struct {
 	Flagged map[string][]lane.Span `json:"flagged,omitempty"`
 	// Unreported are losses that no lane has reported, and whose days are not flagged yet.
 	Unreported []lane.Span `json:"unreported,omitempty"`
+	// Awaited has, by lane, the time from the last claim of a running lane to the edit that ended it.
+	Awaited map[string]lane.Span `json:"awaited,omitempty"`
 }
 
 // noteReplacedOutbox precedes the batch of header. A till, or a relay without a peer, knows nothing of its lost outbox,
@@ -30,12 +40,35 @@ func (e *engine) noteReplacedOutbox(cursor lane.Cursor, header lane.Header) {
 }
 
 // noteAbandonedTime follows the end of the lane id, which was expected on day. No gap waits for it any more, so the
-// time of day after its last claim is a loss. An earlier hole in its claims has been judged.
+// time of day after its last claim is a loss. An earlier hole in its claims has been judged. A lane that is running and
+// still listed can claim that time yet.
 func (e *engine) noteAbandonedTime(id string, day cell.Day) {
 	start, end := e.store.Calendar.GetDayBounds(day)
 	through, end := e.state.Lanes.Cursors[id].GetThrough(), minTime(end, e.clock.now)
-	if through.Before(end) && !e.state.Lanes.CoveredDays.contains(day) && (!through.IsZero() || e.needsLaneEvidence(day)) {
+	isListed := slices.ContainsFunc(e.store.Lanes, func(listed chain.Lane) bool { return listed.ID == id })
+	switch losses := &e.state.Lanes.Losses; {
+	case !through.Before(end) || e.state.Lanes.CoveredDays.contains(day) || through.IsZero() && !e.needsLaneEvidence(day):
+	case isListed && e.clock.now.Sub(through) <= maxLiveClaimAge:
+		if losses.Awaited == nil {
+			losses.Awaited = map[string]lane.Span{}
+		}
+		losses.Awaited[id] = lane.Span{Since: through.UnixMilli(), Through: e.clock.now.UnixMilli()}
+	default:
 		e.addUnreportedLoss(maxTime(start, through), end)
+	}
+}
+
+// checkAwaitedClaims forgets each awaited span that its lane has claimed, and makes an overdue one a loss.
+func (e *engine) checkAwaitedClaims() {
+	awaited := e.state.Lanes.Losses.Awaited
+	for id, span := range awaited {
+		switch through := time.UnixMilli(span.Through); {
+		case !e.state.Lanes.Cursors[id].GetThrough().Before(through):
+			delete(awaited, id)
+		case e.clock.now.Sub(through) > awaitedClaimTimeout:
+			delete(awaited, id)
+			e.addUnreportedLoss(time.UnixMilli(span.Since), through)
+		}
 	}
 }
 
@@ -43,13 +76,16 @@ func (e *engine) noteAbandonedTime(id string, day cell.Day) {
 func (e *engine) noteEndedLanes() {
 	previousDay, openDay := e.getDay(e.summary.ReleasedThrough), e.getDay(e.builder.releasedThrough)
 	for _, listed := range e.store.Lanes {
-		if e.summary.ReleasedThrough == 0 || listed.To == nil || *listed.To+1 < previousDay || *listed.To+1 >= openDay {
-			continue
+		if e.summary.ReleasedThrough != 0 && listed.To != nil && previousDay <= *listed.To+1 && *listed.To+1 < openDay {
+			e.noteEndedLane(listed, e.getDay(e.builder.recordingSince))
 		}
-		first := max(e.getDay(e.builder.recordingSince), e.getReplayStart())
-		for day := *listed.To; day >= first && listed.IsExpected(day); day-- {
-			e.noteAbandonedTime(listed.ID, day)
-		}
+	}
+}
+
+// noteEndedLane abandons the time of the lane ended, from firstDay on, that it has not reported.
+func (e *engine) noteEndedLane(ended chain.Lane, firstDay cell.Day) {
+	for day := *ended.To; day >= max(firstDay, e.getReplayStart()) && ended.IsExpected(day); day-- {
+		e.noteAbandonedTime(ended.ID, day)
 	}
 }
 
@@ -83,6 +119,7 @@ func (e *engine) flagLaneLosses() error {
 	if !e.hasClaimed || e.builder.recordingSince == 0 {
 		return nil
 	}
+	e.checkAwaitedClaims()
 	losses := &e.state.Lanes.Losses
 	spans := losses.Unreported
 	for id, cursor := range e.state.Lanes.Cursors {

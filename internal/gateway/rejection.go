@@ -134,6 +134,7 @@ func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arriva
 	if arrived.isFromRelay && (line.Err != nil || rejected.isMisdated) { // Any other verdict depends on the order.
 		entry.ConfirmedAt = time.Unix(arrived.confirmation.Time, 0).UTC()
 	}
+	e.limitPossibleDays(&entry)
 	return entry
 }
 

@@ -209,16 +209,32 @@ func (e *engine) wasDelivered(rejected *Rejection, arrived *arrival) bool {
 		e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
 }
 
+// wasJudged reports whether the writer of the adopted version had the rejection of entry.
+func (e *engine) wasJudged(entry *RejectedEntry) bool {
+	judged, confirmedAt := &e.state.Lanes.Judged, entry.ConfirmedAt.Unix()
+	return !entry.ConfirmedAt.IsZero() && confirmedAt < judged.Through && judged.Days.contains(e.getDay(confirmedAt))
+}
+
+// limitPossibleDays removes the possible days of entry that that writer has ruled out, by control totals that this disk
+// lacks. It reports whether there were any.
+func (e *engine) limitPossibleDays(entry *RejectedEntry) bool {
+	isRuledOut := func(day cell.Day) bool { return !e.state.Lanes.Judged.RejectedDays.contains(day) }
+	if !e.wasJudged(entry) || !slices.ContainsFunc(entry.PossibleDays, isRuledOut) {
+		return false
+	}
+	entry.PossibleDays = slices.DeleteFunc(slices.Clone(entry.PossibleDays), isRuledOut)
+	return true
+}
+
 // wasResolved reports whether the writer of the adopted version had the rejection of entry, and no longer a gap for it.
 // A resubmission is no resolution, since this disk lacks it.
 func (e *engine) wasResolved(entry *RejectedEntry) bool {
-	judged, confirmedAt := &e.state.Lanes.Judged, entry.ConfirmedAt.Unix()
-	if entry.ConfirmedAt.IsZero() || confirmedAt >= judged.Through || !judged.Days.contains(e.getDay(confirmedAt)) {
+	if !e.wasJudged(entry) {
 		return false
 	}
 	var days daySet
 	entry.addDaysTo(&days)
-	return len(days.intersect(judged.RejectedDays)) == 0 &&
+	return len(days.intersect(e.state.Lanes.Judged.RejectedDays)) == 0 &&
 		(entry.Transaction == nil || !e.hasOutsideSource(e.getDay(entry.Transaction.Time.Unix())))
 }
 
@@ -238,6 +254,10 @@ func (e *engine) adoptVerdicts(adopted *summaryBuilder) {
 		if lacksOriginal && !entry.HidesNoAmount && entry.Day < e.getDay(judged.Through) &&
 			judged.Days.contains(entry.Day) && !judged.RejectedDays.contains(entry.Day) {
 			entry.HidesNoAmount, e.rejected.needsSnapshot = true, true
+		}
+		if size := entry.getSize(); e.limitPossibleDays(entry) {
+			e.rejected.byteCount += entry.getSize() - size
+			e.rejected.needsSnapshot, e.rejected.isFileOutdated = true, true
 		}
 	}
 	if len(e.rejected.removeEntries(e.wasResolved)) > 0 {

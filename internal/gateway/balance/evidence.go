@@ -81,11 +81,11 @@ func (l *Ledger) RequireRefunds(day cell.Day, cents int64) {
 // has reversed or replaced that refund since. isCancellable is set for the void of a sale of the same day.
 func (l *Ledger) AddPossibleRefund(day cell.Day, amount basket.Amount, isCancellable bool) {
 	switch g, cents := l.findGroup(day), amount.Cents; {
-	case g == nil || cents <= 0 || g.UnmatchedPaidCents <= 0:
+	case g == nil || g.UnmatchedPaidCents <= 0:
 	case isCancellable:
-		g.CancellableCents, g.CancellableAmounts = g.CancellableCents+cents, append(g.CancellableAmounts, amount)
+		g.CancellableCents, g.CancellableAmounts = g.CancellableCents+max(cents, 0), append(g.CancellableAmounts, amount)
 	default:
-		g.UnmatchedPaidCents -= cents
+		g.UnmatchedPaidCents -= max(cents, 0)
 	}
 }
 
@@ -147,11 +147,15 @@ func (r *reconciliation) needsRefundedVoids(g *group) bool {
 }
 
 // hasRefundedVoids reports whether the adopted refunds paid are exactly some of those voids and of the log's refunds. A
-// void is refunded whole, so a larger one explains no smaller amount.
+// void is refunded whole, so a larger one explains no smaller amount. A search is bounded, so it tries the voids alone
+// first.
 func (g *group) hasRefundedVoids() bool {
 	var terms []Amounts
 	for _, amount := range g.CancellableAmounts {
 		terms = append(terms, Amounts{Paid: amount})
+	}
+	if _, found := findVoidSubset(g.Excess, terms, Amounts.selectPaid); found {
+		return true
 	}
 	_, found := findZeroSubset(g.Excess, append(terms, g.listRefundRemovals()...), Amounts.selectPaid)
 	return found

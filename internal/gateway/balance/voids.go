@@ -70,7 +70,7 @@ func (r *reconciliation) rebookVoids(g *group) {
 	for index, void := range g.PromptVoids {
 		rebookings[index] = void.getRebooking()
 	}
-	indexes, found := findZeroSubset(g.Excess, rebookings, Amounts.SelectSales)
+	indexes, found := findVoidSubset(g.Excess, rebookings, Amounts.SelectSales)
 	paid := g.Excess.selectPaid()
 	for _, index := range indexes {
 		paid = paid.Add(rebookings[index].selectPaid())
@@ -81,7 +81,7 @@ func (r *reconciliation) rebookVoids(g *group) {
 		found = false
 	}
 	if !found && g.isProven() {
-		indexes, found = findZeroSubset(g.Excess, rebookings, Amounts.selectPaid)
+		indexes, found = findVoidSubset(g.Excess, rebookings, Amounts.selectPaid)
 	}
 	if !found && g.isProven() {
 		indexes, found = g.findRebookingsBesideRefunds(rebookings)
@@ -110,6 +110,26 @@ func (g *group) findRebookingsBesideRefunds(rebookings []Amounts) (indexes []int
 	return findZeroSubset(g.Excess, terms, Amounts.selectPaid)
 }
 
+// findVoidSubset is findZeroSubset for voids alone, of which it finds one more: it looks up the last by its amounts.
+func findVoidSubset(start Amounts, terms []Amounts, selectMeasures func(Amounts) Amounts) (indexes []int, found bool) {
+	if indexes, found = findZeroSubset(start, terms, selectMeasures); found || len(terms) <= maxExhaustiveTermCount {
+		return indexes, found
+	}
+	lastIndexes := map[Amounts]int{}
+	for index, term := range terms {
+		lastIndexes[selectMeasures(Amounts{}.Subtract(term))] = index
+	}
+	var last int
+	indexes, found = searchSubsets(start, terms, func(sum Amounts, next int) bool {
+		last = lastIndexes[selectMeasures(sum)] // A missing key gives 0, which precedes next.
+		return last >= next
+	})
+	if found {
+		indexes = append(indexes, last)
+	}
+	return indexes, found
+}
+
 // findZeroSubset returns the indexes of terms that, with start, sum to zero in the measures that selectMeasures keeps.
 // It tries none, all, and then ever larger subsets.
 func findZeroSubset(start Amounts, terms []Amounts, selectMeasures func(Amounts) Amounts) (indexes []int, found bool) {
@@ -123,6 +143,14 @@ func findZeroSubset(start Amounts, terms []Amounts, selectMeasures func(Amounts)
 	} else if isZero(total) {
 		return indexes, true
 	}
+	return searchSubsets(start, terms, func(sum Amounts, _ int) bool { return isZero(sum) })
+}
+
+// searchSubsets returns the indexes of a smallest proper subset of terms that isMatch accepts. sum includes start, and
+// next follows the subset's highest index.
+func searchSubsets(
+	start Amounts, terms []Amounts, isMatch func(sum Amounts, next int) bool,
+) (indexes []int, found bool) {
 	stepCount := 0
 	var search func(sum Amounts, first, size int) bool
 	search = func(sum Amounts, first, size int) bool {
@@ -133,9 +161,8 @@ func findZeroSubset(start Amounts, terms []Amounts, selectMeasures func(Amounts)
 				return true
 			}
 		}
-		return size == 0 && isZero(sum)
+		return size == 0 && isMatch(sum, first)
 	}
-	indexes = nil
 	for size := 1; size < len(terms) && !found; size++ {
 		found = search(start, 0, size)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -41,6 +42,14 @@ func TestBackupOfAnUnnoticedFastClockDoesNotFenceTheReplacementLater(t *testing.
 		t.Fatal(err)
 	}
 	requireRestoreOfFastClockBackup(t, lastAckTime+2*daySeconds, request.GetPush().GetSummary())
+}
+
+// A backup lacks is_clock_ahead if 0.5.0 wrote it, or if the aggregator had the same fast clock.
+func TestBackupOfAnUnmarkedFastClockDoesNotFenceTheReplacementLater(t *testing.T) {
+	if knownbug.ExpectFailure(t, "another gateway has claimed this store") {
+		return
+	}
+	requireRestoreOfFastClockBackup(t, lastAckTime+2*daySeconds, &wire.Summary{})
 }
 
 // requireRestoreOfFastClockBackup grants an epoch at centralTime, over a backup that is a day ahead of lastAckTime.
