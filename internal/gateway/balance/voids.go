@@ -112,7 +112,8 @@ func (g *group) findRebookingsBesideRefunds(rebookings []Amounts) (indexes []int
 
 // findVoidSubset is findZeroSubset for voids alone, of which it finds one more: it looks up the last by its amounts.
 func findVoidSubset(start Amounts, terms []Amounts, selectMeasures func(Amounts) Amounts) (indexes []int, found bool) {
-	if indexes, found = findZeroSubset(start, terms, selectMeasures); found || len(terms) <= maxExhaustiveTermCount {
+	indexes, found = findZeroSubset(start, terms, selectMeasures)
+	if found || len(terms) <= maxExhaustiveTermCount {
 		return indexes, found
 	}
 	lastIndexes := map[Amounts]int{}
