@@ -121,7 +121,9 @@ func (n *Node) hasStateSince(minEpoch uint64) bool {
 func (n *Node) countRestoredStores() (count int) {
 	for code := range n.GetRestoredStores() {
 		record := n.db.GetRecord(code)
-		if crdt.IsRestored(record.Summary.GetEpoch(), record.Promise.Epoch) {
+		store := n.GetCatalog().GetStore(code)
+		isFinal := store != nil && replica.IsFinal(record.Summary, store)
+		if !isFinal && crdt.IsRestored(record.Summary.GetEpoch(), record.Promise.Epoch) {
 			count++
 		}
 	}

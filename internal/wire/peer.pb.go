@@ -1094,7 +1094,7 @@ type Entry struct {
 	LostEpoch uint64 `protobuf:"varint,9,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	// Summary.digest of that version, or 0 from an earlier release.
 	Digest uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The replica has been without any state of the store, and has not been ready since.
+	// The replica has been without any state of the store, or has found its WAL damaged, and has not been ready since.
 	WasEmpty      bool `protobuf:"varint,11,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -303,9 +303,11 @@ type Summary struct {
 	LaneRevision uint64 `protobuf:"varint,30,opt,name=lane_revision,json=laneRevision,proto3" json:"lane_revision,omitempty"`
 	// Set if released_through was ahead of the clock of the aggregator that got this version, so that it orders nothing.
 	// Like epoch, it is no part of a version's content.
-	IsClockAhead  bool `protobuf:"varint,31,opt,name=is_clock_ahead,json=isClockAhead,proto3" json:"is_clock_ahead,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsClockAhead bool `protobuf:"varint,31,opt,name=is_clock_ahead,json=isClockAhead,proto3" json:"is_clock_ahead,omitempty"`
+	// Set only by a restore: the revision of the store's retirement, under which the backup found no later version.
+	FinalRetirement uint64 `protobuf:"varint,32,opt,name=final_retirement,json=finalRetirement,proto3" json:"final_retirement,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -511,6 +513,13 @@ func (x *Summary) GetIsClockAhead() bool {
 		return x.IsClockAhead
 	}
 	return false
+}
+
+func (x *Summary) GetFinalRetirement() uint64 {
+	if x != nil {
+		return x.FinalRetirement
+	}
+	return 0
 }
 
 // Caveat names the business dates on which the cells of a product do not bound the finer figures. It has no amount.
@@ -1208,7 +1217,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xa9\b\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xd4\b\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1237,7 +1246,8 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"closed_day\x18\x1d \x01(\x05R\tclosedDay\x12#\n" +
 	"\rlane_revision\x18\x1e \x01(\x04R\flaneRevision\x12$\n" +
-	"\x0eis_clock_ahead\x18\x1f \x01(\bR\fisClockAhead\"\xfc\x03\n" +
+	"\x0eis_clock_ahead\x18\x1f \x01(\bR\fisClockAhead\x12)\n" +
+	"\x10final_retirement\x18  \x01(\x04R\x0ffinalRetirement\"\xfc\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +

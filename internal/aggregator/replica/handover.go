@@ -247,7 +247,10 @@ func (n *Node) canOmitFormerStates(s *store) bool {
 //
 // R5 does not apply to a sole replica. It waits for the peers' first reports, for as long as they count as responsive.
 func (n *Node) awaitsFormerReplica(s *store) bool {
-	isExpected := func(p *peer) bool { return !p.hasReport && n.GetTime() < p.responsiveUntil }
-	return s.isBehindFormer() && !n.canOmitFormerStates(s) ||
-		s.shard.hasSoleReplica() && slices.ContainsFunc(n.peers, isExpected)
+	return s.isBehindFormer() && !n.canOmitFormerStates(s) || s.shard.hasSoleReplica() && n.expectsReport()
+}
+
+// expectsReport reports whether a peer that counts as responsive has not reported, and so may be a former replica.
+func (n *Node) expectsReport() bool {
+	return slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.hasReport && n.GetTime() < p.responsiveUntil })
 }

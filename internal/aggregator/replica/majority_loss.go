@@ -8,9 +8,9 @@ import (
 // R2 assumes that only a minority has lost data. If a majority has, the others may have missed its last acks, and
 // nothing but the store's gateway can tell. An old disk shows no loss, but an empty or damaged one does.
 //
-// Invariant R7: if a quorum has been without a store's state since it was last ready, and a state exists, no replica
-// becomes ready before every ready one has promised an epoch that shows a restore. So the store is one of the
-// RestoredStores. See journal/decisions/majority-loss.md.
+// Invariant R7: if a quorum has been without a store's state or has had a damaged WAL since it was last ready, and a
+// state exists that is not final, no replica becomes ready before every ready one has promised an epoch that shows a
+// restore. So the store is one of the RestoredStores. See journal/decisions/majority-loss.md.
 
 // hasLostMajority reports whether R7 applies to s, which has merged its peers' states.
 func (n *Node) hasLostMajority(s *store) bool {
@@ -23,8 +23,9 @@ func (n *Node) hasLostMajority(s *store) bool {
 		return false
 	}
 	// By E2, a committed member holds every ack. So does a majority of the former replicas after a skipped move (H2).
-	holderCount := (sh.selectReported() &^ empty).CountMembers() + len(s.formers)
-	return sh.FindCommittedSet() == 0 && 2*holderCount <= sh.Current.CountMembers()
+	// Members do not add to those, since they may never have shared a quorum with them.
+	return sh.FindCommittedSet() == 0 && 2*len(s.formers) <= sh.Current.CountMembers() &&
+		!IsFinal(s.summary, &n.catalog.Stores[s.code])
 }
 
 // promiseRestoredEpoch takes the next step of R7, and reports whether s may become ready.
@@ -40,7 +41,7 @@ func (n *Node) promiseRestoredEpoch(s *store) bool {
 	}
 	n.requestReplies(s.lossProbeID)
 	fresh := s.shard.selectSelfAndPeers(func(p *peer) bool { return p.hasReplied(s.lossProbeID) })
-	if s.canWrite() && fresh.Includes(s.selectEntries(func(e *entry) bool { return e.wasEmpty })) {
+	if s.canWrite() && fresh.Includes(s.selectEntries(func(e *entry) bool { return e.wasEmpty })) && !n.expectsReport() {
 		n.Logger.Error("a majority of the replicas has lost the store; it is unavailable until its gateway reconnects",
 			"store", n.catalog.Stores[s.code].ID)
 		n.savePromise(s, crdt.Promise{Epoch: max(s.local.getMinEpoch(), knownEpoch) + crdt.RestoredEpochs})

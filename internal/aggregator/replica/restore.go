@@ -5,6 +5,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // RestoredStores holds the promised epoch of each store whose visible state is from a backup or a minority (R7), until
@@ -13,6 +14,12 @@ import (
 //
 // The evidence is the promise that a restore writes. Every ready replica has it (R2), whatever disk it started on.
 type RestoredStores map[chain.StoreCode]uint64
+
+// IsFinal reports whether summary is from a backup that proves it to be the last state of store, which is retired. No
+// promise makes such a state unavailable, since nothing can be missing and no gateway would end the refusal.
+func IsFinal(summary *wire.Summary, store *chain.Store) bool {
+	return summary.GetFinalRetirement() != 0 && summary.FinalRetirement == store.Retirement.Revision
+}
 
 // restoreTracker copies its set only when that is read after a change, since a start changes it for every store.
 type restoreTracker struct {
@@ -32,8 +39,9 @@ func (n *Node) GetRestoredStores() *RestoredStores {
 // trackRestore follows each change of the local entry, the visible state or the catalog entry of s.
 func (n *Node) trackRestore(s *store) {
 	var epoch uint64
-	knownEpoch := max(s.visible.GetEpoch(), n.catalog.Stores[s.code].AcceptedEpoch)
-	if s.shard != nil && s.local.isReady && crdt.IsRestored(knownEpoch, s.local.promise.Epoch) {
+	listed := &n.catalog.Stores[s.code]
+	isRestored := crdt.IsRestored(max(s.visible.GetEpoch(), listed.AcceptedEpoch), s.local.promise.Epoch)
+	if s.shard != nil && s.local.isReady && isRestored && !IsFinal(s.visible, listed) {
 		epoch = s.local.promise.Epoch
 	}
 	if n.restored.current[s.code] == epoch {

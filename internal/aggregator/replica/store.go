@@ -20,7 +20,7 @@ type entry struct {
 	announced crdt.Head
 	// lostEpoch is the highest epoch of which the replica may have lost states that no other replica had.
 	lostEpoch uint64
-	// wasEmpty means that the replica has been without any state, and has not been ready since; see majority_loss.go.
+	// wasEmpty means that the replica has been without any state, or has had a damaged WAL, and has not been ready since.
 	wasEmpty bool
 	// isReady is set by recoverStore. Until then the replica casts no vote, and covers no barrier.
 	isReady   bool

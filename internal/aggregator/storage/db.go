@@ -98,6 +98,8 @@ type DB struct {
 	firstCachedDay atomic.Int32
 	// savedExclusionCount is of the last state that SaveReplicaState accepted. Its calls do not overlap.
 	savedExclusionCount int
+	// lostStores lists the stores that may have lost records in this start, until a replica state is saved.
+	lostStores []chain.StoreCode
 
 	// maintenanceMutex serializes checkpoints and drops, and is taken before mutex.
 	maintenanceMutex    sync.Mutex

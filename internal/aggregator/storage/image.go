@@ -81,7 +81,9 @@ func ReadImageMaxEpoch(path string) (epoch uint64, err error) {
 }
 
 // EditImageSummaries replaces each summary of an image with the result of edit, which must keep its head and digest.
-func EditImageSummaries(path string, edit func(chain.StoreCode, *wire.Summary) *wire.Summary) error {
+func EditImageSummaries(
+	path string, edit func(store chain.StoreCode, summary *wire.Summary, promisedEpoch uint64) *wire.Summary,
+) error {
 	c, err := readImageCheckpoint(path)
 	if err != nil {
 		return err
@@ -92,7 +94,8 @@ func EditImageSummaries(path string, edit func(chain.StoreCode, *wire.Summary) *
 	}
 	for index, store := range c.Stores {
 		if summary := summaries[store.Store]; summary != nil {
-			c.Stores[index].Summary, _ = proto.Marshal(edit(store.Store, summary)) // It has no string, so it always encodes.
+			summary = edit(store.Store, summary, store.Epoch)
+			c.Stores[index].Summary, _ = proto.Marshal(summary) // It has no string, so it always encodes.
 		}
 	}
 	root, err := vfs.Lock(path)

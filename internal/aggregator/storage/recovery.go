@@ -52,6 +52,7 @@ func (db *DB) recoverState() error {
 		db.metrics.damageCount.Inc()
 		db.logger.Error("WAL has a damaged record; it and all later records will be fetched from peers and gateways",
 			"file", getWALName(db.wal.end.FileIndex), "offset", db.wal.end.Offset)
+		db.recordLostRecords()
 	}
 	editors.commitSnapshots()
 	if err := db.wal.openFiles(db.directory, c.WALStart); err != nil {

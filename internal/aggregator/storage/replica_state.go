@@ -20,7 +20,23 @@ const (
 	spareStateName = "replica.spare"
 )
 
+// recordLostRecords lists every store in the replica state's EmptyStores, before a write to the WAL hides its damage.
+func (db *DB) recordLostRecords() {
+	state, err := db.LoadReplicaState()
+	for _, store := range db.catalog.Stores {
+		db.lostStores = append(db.lostStores, store.Code)
+	}
+	if err == nil {
+		state.EmptyStores = db.lostStores
+		err = db.SaveReplicaState(state)
+	}
+	if err != nil { // A full disk must not prevent a start.
+		db.logger.Error("cannot save that the WAL has lost records", "error", err)
+	}
+}
+
 // LoadReplicaState returns the last argument of SaveReplicaState. A damaged file counts as none, as on an empty disk.
+// After a damaged WAL, EmptyStores lists every store.
 func (db *DB) LoadReplicaState() (*wire.ReplicaState, error) {
 	// A killed process may have left a replacement or a removal that a power loss would still undo.
 	if err := db.directory.Sync(); err != nil {
@@ -37,6 +53,9 @@ func (db *DB) LoadReplicaState() (*wire.ReplicaState, error) {
 	state := &wire.ReplicaState{}
 	err = proto.Unmarshal(payload, state)
 	db.savedExclusionCount = len(state.Exclusions)
+	if db.lostStores != nil {
+		state.EmptyStores = db.lostStores
+	}
 	return state, err
 }
 
@@ -51,7 +70,7 @@ func (db *DB) SaveReplicaState(state *wire.ReplicaState) error {
 		err = db.writeReplicaState(removeExclusions(state))
 	}
 	if err == nil {
-		db.savedExclusionCount = exclusionCount
+		db.savedExclusionCount, db.lostStores = exclusionCount, nil
 	}
 	return err
 }

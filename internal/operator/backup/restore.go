@@ -95,13 +95,7 @@ func (b *Backup) Restore(
 	}
 	err = storage.CopyImage(filepath.Join(b.Path, storageName), incompletePath, isHeld)
 	if err == nil {
-		// An aggregator of an earlier release ignores the promise, and answers from the summary alone.
-		err = storage.EditImageSummaries(incompletePath, func(code chain.StoreCode, summary *wire.Summary) *wire.Summary {
-			if store := &catalog.Stores[code]; !b.isRetired(store) {
-				return clearing.AddRestoreGap(summary, store)
-			}
-			return summary
-		})
+		err = b.markSummaries(incompletePath, catalog)
 	}
 	if err == nil {
 		err = b.prepareStorage(incompletePath, catalog, stores, raiseEpoch)
@@ -116,6 +110,23 @@ func (b *Backup) Restore(
 		return nil, err
 	}
 	return stores, errors.Join(directory.Rename(incompleteName, storageName), directory.Sync())
+}
+
+// markSummaries records in each summary of the copy at path whether versions can be missing after it.
+func (b *Backup) markSummaries(path string, catalog *chain.Catalog) error {
+	return storage.EditImageSummaries(path,
+		func(code chain.StoreCode, summary *wire.Summary, promisedEpoch uint64) *wire.Summary {
+			store := &catalog.Stores[code]
+			summary.FinalRetirement = 0
+			if !b.isRetired(store) {
+				// An aggregator of an earlier release ignores the promise, and answers from the summary alone.
+				return clearing.AddRestoreGap(summary, store)
+			}
+			if !crdt.IsRestored(max(summary.Epoch, store.AcceptedEpoch), promisedEpoch) {
+				summary.FinalRetirement = store.Retirement.Revision
+			}
+			return summary
+		})
 }
 
 // isRetired reports whether store can have no version after the backup: it has been retired ever since, or has never

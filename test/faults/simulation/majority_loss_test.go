@@ -1,12 +1,18 @@
 package simulation
 
 import (
+	"bytes"
+	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // loseMajority leaves the checks of answers, for a fault that removes a majority's copies of acked states by itself.
@@ -55,36 +61,59 @@ func (w *world) releaseVersionsUntil(stopTime time.Duration) {
 	})
 }
 
+type majorityLossOptions struct {
+	// hasFormerReplica moves shard 0 first. The node that it has left returns with its copy from before the move.
+	hasFormerReplica bool
+	// damagesWAL gives some of the majority a damaged WAL instead of an empty disk.
+	damagesWAL bool
+}
+
 // runMajorityLossSeed lets a minority miss the last versions. The others then lose their disks while no gateway is
 // reachable, and return one at a time, between outages.
-func runMajorityLossSeed(seed uint64) *scheduler {
+func runMajorityLossSeed(seed uint64, options majorityLossOptions) *scheduler {
 	random := rand.New(rand.NewPCG(seed, 12))
 	replicaCount := []int{3, 3, 5}[random.IntN(3)]
 	w := newWorld(random, getCatalogs()[replicaCount], true)
 	w.runUntilConverged() // Replicas that all lack a store answer that it is missing, as in a new chain.
+	replicas, startedAt := w.aggregators[:replicaCount], time.Duration(0)
+	if options.hasFormerReplica {
+		w.aggregators[0].takeBackup()
+		w.moveShard(0, w.catalog.Placement.Shards[1].Replicas)
+		replicas, startedAt = w.aggregators[1:], w.now
+	}
 	w.drawNetworkRates()
-	w.releaseVersionsUntil(4 * time.Second)
-	w.runUntil(2*time.Second + w.drawDuration(2*time.Second))
+	w.releaseVersionsUntil(startedAt + 4*time.Second)
+	w.runUntil(startedAt + 2*time.Second + w.drawDuration(2*time.Second))
 	order := random.Perm(replicaCount)
 	for _, index := range order[:replicaCount/2] {
 		for _, other := range w.aggregators {
-			w.cutLink(w.aggregators[index].id, other.id, 5*time.Second)
+			w.cutLink(replicas[index].id, other.id, startedAt+5*time.Second)
 		}
-		w.cutGateways(w.aggregators[index], 5*time.Second)
+		w.cutGateways(replicas[index], startedAt+5*time.Second)
 	}
-	w.runUntil(4900 * time.Millisecond)
+	w.runUntil(startedAt + 4900*time.Millisecond)
 	w.loseMajority()
 	for _, a := range w.aggregators {
 		w.cutGateways(a, time.Hour)
 	}
 	for _, index := range order[replicaCount/2:] {
-		a := w.aggregators[index]
+		a := replicas[index]
+		image, event := aggregatorImage{catalog: a.catalog}, "aggregator empty disk"
+		if options.damagesWAL && random.IntN(3) > 0 {
+			if damaged, isFound := a.copyDiskWithDamagedWAL(); isFound {
+				image, event = damaged, "aggregator damaged WAL"
+			}
+		}
 		a.hasLostData = true
-		a.replaceDisk(aggregatorImage{catalog: a.catalog})
-		w.crashAggregator("aggregator empty disk", a)
+		a.replaceDisk(image)
+		w.crashAggregator(event, a)
+	}
+	if former := w.aggregators[0]; options.hasFormerReplica {
+		former.replaceDisk(former.backup)
+		w.crashAggregator("former replica returns", former)
 	}
 	w.scheduleRepeatedly(300*time.Millisecond<<random.IntN(4), w.injectOutage)
-	w.runUntil(15 * time.Second)
+	w.runUntil(startedAt + 15*time.Second)
 	for _, a := range w.aggregators {
 		if a.process != nil && len(*a.process.node.GetRestoredStores()) > 0 {
 			w.recordEvent("majority loss found", a.id)
@@ -105,7 +134,60 @@ func runMajorityLossSeed(seed uint64) *scheduler {
 }
 
 func TestNoOldVersionIsAnsweredAfterAMajorityLoss(t *testing.T) {
-	runFewerSeeds(t, runMajorityLossSeed, "ack", "answer", "majority loss found")
+	runMajorityLossSeeds(t, majorityLossOptions{}, "aggregator empty disk")
+}
+
+func runMajorityLossSeeds(t *testing.T, options majorityLossOptions, faultEvent string) {
+	runFewerSeeds(t, func(seed uint64) *scheduler { return runMajorityLossSeed(seed, options) },
+		"ack", "answer", "majority loss found", faultEvent)
+}
+
+func TestFormerReplicaHidesNoMajorityLoss(t *testing.T) {
+	runMajorityLossSeeds(t, majorityLossOptions{hasFormerReplica: true}, "former replica returns")
+}
+
+func TestDamagedWALHidesNoMajorityLoss(t *testing.T) {
+	runMajorityLossSeeds(t, majorityLossOptions{damagesWAL: true}, "aggregator damaged WAL")
+}
+
+// copyDiskWithDamagedWAL flips one bit of the WAL that a start reports. Any other flip is harmless, or equals an old
+// disk. It returns false if it finds none.
+func (a *aggregator) copyDiskWithDamagedWAL() (aggregatorImage, bool) {
+	for range 20 {
+		image, random := a.copyDisk(), a.world.random
+		content := bytes.TrimRight(image.files[fmt.Sprint("wal-", random.IntN(2))], "\x00")
+		if len(content) == 0 {
+			continue
+		}
+		content[random.IntN(len(content))] ^= 1
+		var log strings.Builder
+		db, err := storage.OpenDirectory(newDisk(a.world, image.files), storage.Options{
+			Catalog: a.catalog, DisableWorkers: true, Logger: slog.New(slog.NewTextHandler(&log, nil)),
+			Limits: storage.Limits{WALFileBytes: 4096}, GetTime: func() time.Time { return startTime },
+		})
+		if err == nil && db.Close() == nil && strings.Contains(log.String(), "WAL has a damaged record") {
+			return image, true
+		}
+	}
+	return aggregatorImage{}, false
+}
+
+// See journal/bugs/two-former-replicas-hide-a-majority-loss.md.
+func TestTwoFormerReplicasHideNoMajorityLoss(t *testing.T) {
+	if knownbug.ExpectFailure(t, `store 0: [cde] answered \{Epoch:\d+ Version:1\} after \{Epoch:\d+ Version:2\} was acked`) {
+		return
+	}
+	catalog := getCatalogs()[5].Clone()
+	catalog.Placement.Shards = []chain.Shard{{Replicas: []string{"a", "b", "c"}}, {Replicas: []string{"c", "d", "e"}}}
+	w := newScriptedWorld(catalog)
+	w.runScript("backup a b")
+	w.moveShard(0, []string{"b", "c", "d"})
+	w.moveShard(0, []string{"c", "d", "e"})
+	w.runScript("connect g0 d; kill c; release g0; wait 2s")
+	w.requireDescription(t, "g0: version 2, acked 2")
+	w.loseMajority()
+	w.runScript("kill g0; wipe d e; restore a b; start a b c; wait 5s; start d e; wait 20s")
+	w.requireDescription(t)
 }
 
 // The disks and messages equal those of a restart before version 2, which must answer for an offline store.
