@@ -110,9 +110,9 @@ func (n *Node) GetStatus() Status {
 	return status
 }
 
-func (n *Node) hasStateSince(minEpoch uint64) bool {
+func (n *Node) hasStateSince(shard chain.ShardCode, minEpoch uint64) bool {
 	return slices.ContainsFunc(n.GetCatalog().Stores, func(store chain.Store) bool {
-		return n.db.GetRecord(store.Code).Summary.GetEpoch() >= minEpoch
+		return store.Shard == shard && n.db.GetRecord(store.Code).Summary.GetEpoch() >= minEpoch
 	})
 }
 

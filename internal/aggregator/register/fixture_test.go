@@ -38,7 +38,7 @@ type testNode struct {
 	bundlePath, dataDirectory string
 	stop                      func()
 	isCutOff                  atomic.Bool
-	// stateEpoch is that of the newest state on the disk.
+	// stateEpoch is that of the newest state on the disk, which is of shard 0.
 	stateEpoch atomic.Uint64
 }
 
@@ -98,7 +98,9 @@ func (f *fixture) restartNode(index int) {
 	r, err := Open(Config{
 		Bundle: bundle, DataDirectory: node.dataDirectory, Logger: slog.New(slog.DiscardHandler),
 		Activate: func(Content) error { return nil }, IsStartConfirmed: func() bool { return true },
-		HasStateSince: func(minEpoch uint64) bool { return node.stateEpoch.Load() >= minEpoch },
+		HasStateSince: func(shard chain.ShardCode, minEpoch uint64) bool {
+			return shard == 0 && node.stateEpoch.Load() >= minEpoch
+		},
 		Send: func(id string, message *wire.PeerMessage) {
 			for size := int64(proto.Size(message)); size > f.maxMessageBytes.Load(); {
 				size = max(size, f.maxMessageBytes.Swap(size))

@@ -1,10 +1,6 @@
 package register
 
-import (
-	"slices"
-
-	"github.com/storesum/storesum/internal/chain"
-)
+import "github.com/storesum/storesum/internal/chain"
 
 // A header that is signed without a quorum may lack the aggregators' repairs, and to undo a repair would return its
 // shards to a node that has failed. So a node that has a later placement imposes it, without a quorum too.
@@ -27,11 +23,23 @@ const (
 func (r *Register) selectPlacement(next *Value) (*Value, error) {
 	v := r.content.Value
 	if next.imposition == impositionBeforeRestore && next.Catalog.MinEpoch == v.Catalog.MinEpoch && v.isAncestorOf(next) &&
-		!slices.EqualFunc(v.Catalog.Placement.Shards, next.Catalog.Placement.Shards, chain.Shard.HasSameReplicas) &&
-		r.config.HasStateSince(v.Catalog.MinEpoch) {
+		r.movesShardInUse(next.Catalog.Placement) {
 		return v.imposePlacement(next, impositionInUse)
 	}
 	return v.keepLaterPlacement(next)
+}
+
+// movesShardInUse reports whether next has other replicas for a shard of which this node holds a state from after the
+// last restore.
+func (r *Register) movesShardInUse(next chain.Placement) bool {
+	catalog := r.content.Catalog
+	for code, shard := range catalog.Placement.Shards {
+		isMoved := code >= len(next.Shards) || !shard.HasSameReplicas(next.Shards[code])
+		if isMoved && r.config.HasStateSince(chain.ShardCode(code), catalog.MinEpoch) {
+			return true
+		}
+	}
+	return false
 }
 
 // keepLaterPlacement returns next, or its successor with the placement of v if the aggregators have committed that

@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // commitReplicas starts a move of shard 0 to ids, and skips numberCount placement numbers.
@@ -61,4 +62,45 @@ func TestLatePlacementYieldsOnlyToOneInUse(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runLateMoves restores a cluster in which only shard 0 gets a state. Node 2 starts last, with the only
+// record of a move of each of movedShards. The move of shard 1 must remain.
+func runLateMoves(t *testing.T, movedShards ...chain.ShardCode) {
+	const minEpoch = 3000
+	lateIDs := []string{"a1", "a2"}
+	runFixture(t, func(f *fixture) {
+		_, header := f.signEdit(func(catalog *chain.Catalog) { catalog.MinEpoch = minEpoch })
+		base := f.getRegister(0).GetStatus().Value
+		placement := base.Catalog.Placement.Clone()
+		placement.Number += 10
+		for _, code := range movedShards {
+			placement.Shards[code].Next = lateIDs
+		}
+		requireNoError(f, f.getRegister(0).CommitPlacement(f.Context(), base, placement))
+		time.Sleep(3 * time.Second)
+		latePath := f.nodes[2].bundlePath
+		f.loseAllDisks()
+		requireNoError(f, f.getRegister(0).Offer(f.Context(), header))
+		f.nodes[0].stateEpoch.Store(minEpoch + 1)
+		f.nodes[2].stop()
+		f.nodes[2].bundlePath, f.nodes[2].dataDirectory = latePath, f.TempDir()
+		f.restartNode(2)
+		time.Sleep(10 * time.Second)
+		if shards := f.getRegister(0).GetStatus().Catalog.Placement.Shards; shards[0].Next != nil {
+			f.Fatalf("shard 0 is in use, and has moved: %+v", shards[:2])
+		} else if !slices.Equal(shards[1].Next, lateIDs) {
+			f.Fatalf("the move of shard 1 is lost: %+v", shards[:2])
+		}
+	})
+}
+
+func TestStateOfAnotherShardKeepsALateMove(t *testing.T) { runLateMoves(t, 1) }
+
+// See journal/bugs/shard-in-use-discards-other-late-repairs.md.
+func TestShardInUseDiscardsOnlyItsOwnLateMove(t *testing.T) {
+	if knownbug.ExpectFailure(t, "the move of shard 1 is lost") {
+		return
+	}
+	runLateMoves(t, 0, 1)
 }

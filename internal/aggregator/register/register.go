@@ -15,6 +15,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/control"
 	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -38,8 +39,8 @@ type Config struct {
 	Send func(nodeID string, message *wire.PeerMessage)
 	// IsStartConfirmed reports whether running aggregators have had the time to send a newer catalog.
 	IsStartConfirmed func() bool
-	// HasStateSince reports whether the disk has a store's state of minEpoch or later.
-	HasStateSince func(minEpoch uint64) bool
+	// HasStateSince reports whether the disk has a state of minEpoch or later for a store of shard.
+	HasStateSince func(shard chain.ShardCode, minEpoch uint64) bool
 }
 
 // Content is all that a node knows of the catalog. It is immutable.
