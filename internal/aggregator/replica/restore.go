@@ -15,10 +15,11 @@ import (
 // The evidence is the promise that a restore writes. Every ready replica has it (R2), whatever disk it started on.
 type RestoredStores map[chain.StoreCode]uint64
 
-// IsFinal reports whether summary is from a backup that proves it to be the last state of store, which is retired. No
-// promise makes such a state unavailable, since nothing can be missing and no gateway would end the refusal.
+// IsFinal reports whether no sale of store can be missing from summary: the store is purged, or a backup proves summary
+// to be its last state before its retirement. No promise makes such a store unavailable, which no gateway would end.
 func IsFinal(summary *wire.Summary, store *chain.Store) bool {
-	return summary.GetFinalRetirement() != 0 && summary.FinalRetirement == store.Retirement.Revision
+	return store.Retirement.IsPurged ||
+		summary.GetFinalRetirement() != 0 && summary.FinalRetirement == store.Retirement.Revision
 }
 
 // restoreTracker copies its set only when that is read after a change, since a start changes it for every store.

@@ -16,6 +16,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -196,6 +197,10 @@ func writeBackup(
 		isLost := expectedVersion < previousState.Version || f.copier.isSuperseded(store)
 		entry := &f.catalog.Stores[store]
 		isNewlyRetired := previous.Catalog != nil && entry.IsRetired() && !previous.isRetired(entry)
+		if previous.Catalog != nil && previous.isRetired(entry) && summary.GetVersion() == previousState.Version &&
+			!crdt.IsRestored(max(summary.GetEpoch(), entry.AcceptedEpoch), f.db.GetRecord(store).Promise.Epoch) {
+			delete(f.restoredEpochs, store) // The previous backup proves that the state is final.
+		}
 		if err := f.stagePromise(store, isLost, isNewlyRetired); err != nil {
 			return nil, err
 		}

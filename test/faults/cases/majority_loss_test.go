@@ -1,0 +1,103 @@
+package cases
+
+import "testing"
+
+// A retired store has no gateway that could end a refusal.
+func TestRestoreOfOneNodeAtATimeKeepsARetiredStoreAvailable(t *testing.T) {
+	for name, isSurvivorKept := range map[string]bool{"beside empty disks": false, "after a refusal": true} {
+		t.Run(name, func(t *testing.T) {
+			f, retired := startTradingStore(t, getTime(1, 7))
+			backups := newBackupDirectory(f)
+			retired.Kill()
+			f.runClusterCommand("revoke", "--store", retired.ID)
+			backups.createBackup()
+			if isSurvivorKept {
+				f.loseMajority()
+				retired.requireUnavailable() // The survivor may have missed the last acks.
+			} else {
+				f.requireNoError(f.Aggregators[0].Wipe())
+				f.startMajorityOnEmptyDisks()
+			}
+			for _, aggregator := range f.Aggregators {
+				backups.restoreAggregators(aggregator)
+			}
+			retired.requireDaySales(0)
+			f.runCommand(backups.buildBackupArguments()...)
+			backups.restoreAggregators(f.Aggregators...)
+			retired.requireDaySales(0)
+		})
+	}
+}
+
+// startMajorityOnEmptyDisks starts all aggregators but the first on empty disks.
+func (f *fixture) startMajorityOnEmptyDisks() {
+	for _, aggregator := range f.Aggregators[1:] {
+		f.requireNoError(aggregator.Wipe())
+	}
+	for _, aggregator := range f.Aggregators[1:] {
+		f.requireNoError(aggregator.Start())
+	}
+}
+
+// loseMajority returns once they have recovered from the first.
+func (f *fixture) loseMajority() {
+	f.startMajorityOnEmptyDisks()
+	for _, aggregator := range f.Aggregators[1:] {
+		f.requireNoError(aggregator.WaitUntilReady(f.ctx))
+	}
+}
+
+func TestBackupAfterAMajorityLossKeepsARetiredStoreThatThePreviousOneHad(t *testing.T) {
+	for name, isRetiredFirst := range map[string]bool{"retired before it": true, "retired after it": false} {
+		t.Run(name, func(t *testing.T) {
+			f, retired := startTradingStore(t, getTime(1, 7))
+			backups := newBackupDirectory(f)
+			retired.Kill()
+			if !isRetiredFirst {
+				backups.createBackup()
+			}
+			f.runClusterCommand("revoke", "--store", retired.ID)
+			if isRetiredFirst {
+				backups.createBackup()
+			}
+			f.loseMajority()
+			backups.createBackup("--keep", "1")
+			backups.restoreAggregators(f.Aggregators...)
+			if isRetiredFirst {
+				retired.requireDaySales(0)
+			} else {
+				retired.requireUnavailable() // Acks can have followed the first backup.
+			}
+		})
+	}
+}
+
+func TestPurgedStoreStaysUnexpectedAfterAMajorityLoss(t *testing.T) {
+	f := startFixture(t, fixtureOptions{})
+	trading, mistyped := f.stores[0], f.stores[1]
+	mistyped.waitUntilAcked()
+	mistyped.Kill()
+	trading.tradeUntil(getTime(1, 7))
+	trading.closeDay(0)
+	trading.waitUntilAcked()
+	f.Chain.Stores = f.Chain.Stores[:1]
+	f.runOnEditedChain("apply", "--confirm-removal")
+	f.runClusterCommand("purge-store", mistyped.ID, "--confirm-no-sales")
+	f.loseMajority()
+	trading.recordHours(1)
+	trading.waitUntilAcked()
+	f.requireChainStatus(0, "exact")
+}
+
+// No gateway resends the cells, and the survivor loses them after the others have copied them.
+func TestEmptyMajorityCopiesTheSurvivorsCells(t *testing.T) {
+	f, s := startTradingStore(t, getTime(1, 7))
+	s.Kill()
+	f.waitForAnswer(f.Aggregators[0], buildQuery()) // The survivor has the acked state.
+	f.loseMajority()
+	s.requireUnavailable()
+	f.runClusterCommand("clear-gaps", s.ID, "--from", formatDate(0), "--to", formatDate(0))
+	f.requireNoError(f.Aggregators[0].Wipe())
+	f.requireNoError(f.Aggregators[0].Start())
+	s.requireDaySales(0)
+}
