@@ -39,7 +39,8 @@ func TestReadsContinueIfASurvivorCannotSaveTheCatalogOfARepair(t *testing.T) {
 		}
 	}
 	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if err = f.callEndpoint(observer.Node, f.OperatorToken, http.MethodPost, "/v1/query", buildQuery(), nil); err == nil {
+		err = f.callEndpoint(observer.Node, f.OperatorToken, http.MethodPost, "/v1/query", buildQuery(), nil)
+		if err == nil {
 			return
 		}
 	}
