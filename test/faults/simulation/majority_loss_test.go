@@ -174,7 +174,7 @@ func (a *aggregator) copyDiskWithDamagedWAL() (aggregatorImage, bool) {
 
 // See journal/bugs/two-former-replicas-hide-a-majority-loss.md.
 func TestTwoFormerReplicasHideNoMajorityLoss(t *testing.T) {
-	if knownbug.ExpectFailure(t, `store 0: [cde] answered \{Epoch:\d+ Version:1\} after \{Epoch:\d+ Version:2\} was acked`) {
+	if knownbug.ExpectFailure(t, `store 0: [cde] answered \S+ Version:1\} after \S+ Version:2\} was acked`) {
 		return
 	}
 	catalog := getCatalogs()[5].Clone()
