@@ -1,7 +1,7 @@
 # Second reading of the later test changes for 0.6.0
 
 This continues [the first part](second-reading-of-tests-for-0.6.0.md). I am another reader (a model), and wrote none of the changes.
-I read the diff of existing tests, models and checkers from f2eeae53 to c242bb1f. Other readers had those of stricter privacy settings and most of the importer's.
+I read the diff of existing tests, models and checkers from f2eeae53 to 9ed89b7d. Other readers had those of stricter privacy settings and most of the importer's.
 A verdict is from reading unless it names a run. I found no lighter check that hid a wrong amount or a dropped flag.
 
 ## Lighter than needed
@@ -41,6 +41,9 @@ A verdict is from reading unless it names a run. I found no lighter check that h
 | The peers' barriers are blocked in the test of panics | The attempt that panics must now run. |
 | The register's simulation of nine members | It has its first event limit again, and the marked test's limit fell from 50,000 events to 10,000. |
 | Malformed peer messages state a version; status requests use the operator token | They again reach the code that they test. |
+| The test of an offline store's stricter settings waits for any revision after the first | An edit can take two, and the cells are still checked. |
+| A till's void of a timely sale of 0.5.0 with a watcher's id now requires a flag | Two new cases with a till's ids still require none. |
+| The simulation of a majority's loss has options | Without them it draws the same numbers, so its seeds are unchanged. |
 | The remaining files | Removed marks, new cases, exact lists for single flags, and signatures |
 
 ## The backup command of 0.4.0
