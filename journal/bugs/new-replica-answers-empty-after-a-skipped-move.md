@@ -6,4 +6,4 @@
 - **Wrong guess.** That a's first write had outlasted the move, as in two other seeds. Printing each recovery with its former states showed d's, with c's state pending.
 - **Fix.** The stopped former replica really counts as unreported: the ready members must meet every quorum, or the silent nodes must be too few to be one.
 - **Cost.** After a skipped move, a shard with one ready member waits while two other aggregators are silent, one of them with a newer state.
-- **Test.** `simulation.TestNewReplicaAnswersNoEmptyStateAfterASkippedMove`. It is one seed, so a change of timing can make it miss the case.
+- **Test.** `simulation.TestNewReplicaAnswersNoEmptyStateAfterASkippedMove`. The first seed soon passed without the fix too, after another change. Of 30,000 further seeds with the fix removed, two answered an old version; they pass with it, and are now the test.
