@@ -83,9 +83,11 @@ func (g *Gateway) CheckLogMark(mark []byte) error {
 // releases, unless the aggregators may hold one of them from the original, which only the claim would show.
 func (e *engine) quarantineAfterStart() error {
 	unsent, firstUnsent := e.getUnsentReleases(), e.state.FirstUnsent
-	if unsent != nil && firstUnsent != 0 && unsent.Version >= firstUnsent && len(e.store.Lanes) == 0 {
+	switch {
+	case unsent == nil || firstUnsent == 0 || unsent.Version < firstUnsent:
+		e.quarantineCopiedDays()
+	case len(e.store.Lanes) == 0: // With lanes there is no quarantine, and stricter settings can still undo them.
 		return e.refoldUnsentReleases(e.quarantineCopiedDays)
 	}
-	e.quarantineCopiedDays()
 	return nil
 }

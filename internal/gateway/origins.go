@@ -210,12 +210,9 @@ func (e *engine) selectOriginDays(days cell.DayRange, origins originSet) (select
 // getOriginalDays returns the days on which the original of a refund at unixTime can be. The date in originalID is a
 // business date or a calendar date, whose first hours can be of the business day before. A till's can also be in UTC.
 func (e *engine) getOriginalDays(originalID string, unixTime int64, origin originSet) cell.DayRange {
-	days := cell.DayRange{First: e.getFirstRevisableDay(unixTime), Last: e.getDay(unixTime)}
+	days := e.extendToUnlinkedDays(cell.DayRange{First: e.getFirstRevisableDay(unixTime), Last: e.getDay(unixTime)})
 	date, hasDate := receipt.ParseID(originalID).GetDay()
-	if !hasDate {
-		date, hasDate = findEmbeddedDate(originalID, cell.DayRange{First: days.First - 1, Last: days.Last + 1})
-	}
-	if !hasDate {
+	if !hasDate { // Digits elsewhere in an id can be a year and a receipt number.
 		return days
 	}
 	year, month, dayOfMonth := date.Time().Date()
@@ -228,19 +225,6 @@ func (e *engine) getOriginalDays(originalID string, unixTime int64, origin origi
 		}
 	}
 	return cell.DayRange{First: max(days.First, dated.First), Last: min(days.Last, dated.Last)}
-}
-
-// findEmbeddedDate returns the only one of days that id contains as YYYYMMDD. Eight other digits match one of a month's
-// days with a probability of 3 in 10 million.
-func findEmbeddedDate(id string, days cell.DayRange) (date cell.Day, isFound bool) {
-	matchCount := 0
-	for start := 0; start+len(receipt.IDDateLayout) <= len(id); start++ {
-		day, isDate := receipt.Key{Date: id[start : start+len(receipt.IDDateLayout)]}.GetDay()
-		if isDate && days.First <= day && day <= days.Last {
-			date, matchCount = day, matchCount+1
-		}
-	}
-	return date, matchCount == 1
 }
 
 // checkOrigins follows the fold of each release. It also forgets the days whose records are deleted.

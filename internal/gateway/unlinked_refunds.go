@@ -48,7 +48,7 @@ func (e *engine) checkUnlinkedRefunds(day cell.Day) error {
 		return nil
 	}
 	var saleDays, possibleDays daySet
-	window := cell.DayRange{First: day - cell.Day(e.catalog.CorrectionWindowDays) - 1, Last: day}
+	window := e.extendToUnlinkedDays(cell.DayRange{First: day - cell.Day(e.catalog.CorrectionWindowDays) - 1, Last: day})
 	isWithheld := e.builder.withholding.contains(day)
 	saved, received := e.state.UnlinkedDays[day], e.state.Received[day]
 	hasUnlinkedRefund := received.UnlinkedCount > 0 || !received.UnlinkedVoids.IsZero()
@@ -85,6 +85,15 @@ func (e *engine) checkUnlinkedRefunds(day cell.Day) error {
 	}
 	e.needsCheckpoint = true
 	return nil
+}
+
+// extendToUnlinkedDays returns window with the days that are flagged for the refunds of window.Last, since the
+// correction window may have been longer at their arrival.
+func (e *engine) extendToUnlinkedDays(window cell.DayRange) cell.DayRange {
+	if saved := e.state.UnlinkedDays[window.Last]; len(saved) > 0 {
+		window.First = min(window.First, saved[0].First)
+	}
+	return window
 }
 
 func (e *engine) hasSeveralOrigins(days cell.DayRange) bool {

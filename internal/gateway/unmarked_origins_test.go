@@ -43,6 +43,9 @@ func TestTillWithTheSpellingOfAWatcherKeepsItsUnmarkedDaysExact(t *testing.T) {
 }
 
 func TestDateWithinAnUnknownIDNarrowsTheFlaggedDays(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[1 2 3 4\] are unverified, expected \[1 4\]`) {
+		return
+	}
 	s := newStoreWithOrigin(t, originImport)
 	s.send(newReturn("return", formatReceiptID("T42%s%04d", 1, 10), 4*oneDay+time.Hour, 100))
 	s.advanceTo(5*oneDay + 8*time.Hour)

@@ -6,8 +6,8 @@
 
 **Cause.** Only a date between hyphens narrowed the sale's days.
 
-**Fix.** So does the only `YYYYMMDD` of the window anywhere in the id. The recovery page states the rest.
+**Failed fix.** The only `YYYYMMDD` of the window anywhere in the id narrowed them too. That [flagged wrong days](year-and-number-read-as-a-date.md), and was removed. The recovery page states the rule.
 
-**Open.** An id without a date still flags each imported day of the window. The return names no day, and a shopper or an amount does not prove which sale it means. A clearing changes only gaps, and would gain nothing: these days are already complete, and cleared days are never exact.
+**Open.** An id without a date between hyphens still flags each imported day of the window. The return names no day, and a shopper or an amount does not prove which sale it means. A clearing changes only gaps, and would gain nothing: these days are already complete, and cleared days are never exact.
 
-**Tests.** `gateway.TestDateWithinAnUnknownIDNarrowsTheFlaggedDays`; `gateway.TestReturnOfAnUndatedIDFlagsOnlyItsSalesDay` is marked.
+**Tests.** `gateway.TestDateWithinAnUnknownIDNarrowsTheFlaggedDays` and `gateway.TestReturnOfAnUndatedIDFlagsOnlyItsSalesDay` are marked.
