@@ -16,6 +16,8 @@ Let E be the excluded members, W the removed ones, and c the other. With three m
 E, c and the operator see the same in 2 and 3. W and the image see the same in 1 and 3. So history 3 gets the wrong answer unless 1 or 2 is refused.
 `--lost` is the operator's assertion that 3 is not the case. The fault model counts a node that is declared lost as a lost disk, so with the image a majority is lost.
 
+**Refuted in part.** This holds only if the removed nodes are the ones from which the image recovers. It was taken to excuse every forced edit that declares an in-sync member lost. With six members, a [true `--lost`](true-lost-removal-drops-exclusions.md) and one image, which are no majority, gave the same wrong answer. That case is fixed.
+
 | Option | Verdict |
 |---|---|
 | Refuse 1: delete the witnesses and every recovery from an in-sync set | Each restart beside a dead node of three, or a lost site, stops all queries. Deleting only the witnesses leaves the case of three members. |

@@ -34,6 +34,7 @@ A proposer of 0.5.0 counts any majority. So a node uses the in-sync set for a re
 ## Cost
 
 If a site is excluded, and a second site fails before the first returns, edits wait for the second or for its removal with `--lost`. Writes to shards of three replicas already did.
+A survivor's [clean restart](../bugs/clean-restart-beside-an-excluded-member.md) can then stop queries too, which this decision had overlooked.
 
 ## Tests
 

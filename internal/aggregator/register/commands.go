@@ -181,14 +181,22 @@ func (r *Register) InstallUnsigned(ctx context.Context, catalog *chain.Catalog) 
 }
 
 // mustContinueExclusions reports whether the forced value next needs the exclusions in force. Without them, excluded
-// members could commit edits without the in-sync ones, from which a member on an old disk would then recover. Only the
-// operator's assertion that an in-sync member is lost rules that out.
+// members could commit edits without half of the in-sync ones, from which a member on an old disk would then recover.
+// Only the operator's assertion that in-sync members are lost rules that out, and only if each majority of the members
+// of next has one of each such half that remains.
 func (r *Register) mustContinueExclusions(next *Value) bool {
-	isLostInSync := func(id string) bool {
-		return !slices.Contains(next.nodeIDs, id) && !slices.Contains(r.GetStatus().ExcludedIDs, id)
+	excludedIDs, inSyncCount, remainingCount := r.GetStatus().ExcludedIDs, 0, 0
+	for _, id := range r.content.memberIDs {
+		if !slices.Contains(excludedIDs, id) {
+			inSyncCount++
+			if slices.Contains(next.nodeIDs, id) {
+				remainingCount++
+			}
+		}
 	}
+	maxMissedCount := min(remainingCount, (len(next.memberIDs)-1)/2)
 	return next.Snapshot != nil && next.version.Compare(r.content.version) > 0 &&
-		!slices.ContainsFunc(r.content.memberIDs, isLostInSync)
+		(remainingCount == inSyncCount || 2*maxMissedCount >= inSyncCount)
 }
 
 // installValue installs the result of build if it is later than the installed value.

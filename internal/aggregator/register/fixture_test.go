@@ -23,12 +23,12 @@ import (
 
 const storeCount = 50
 
-// fixture runs three registers on real files and signatures, with a fake clock.
+// fixture runs registers on real files and signatures, with a fake clock.
 type fixture struct {
 	*testing.T
 	path      string
 	directory *bundle.Directory
-	nodes     [3]testNode
+	nodes     []testNode
 	// maxMessageBytes is the size of the largest message.
 	maxMessageBytes atomic.Int64
 }
@@ -42,10 +42,12 @@ type testNode struct {
 	stateEpoch atomic.Uint64
 }
 
-func runFixture(t *testing.T, test func(*fixture)) {
+func runFixture(t *testing.T, test func(*fixture)) { runSizedFixture(t, 3, test) }
+
+func runSizedFixture(t *testing.T, nodeCount int, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{T: t, path: t.TempDir()}
-		f.directory = initDirectory(t, f.path)
+		f := &fixture{T: t, path: t.TempDir(), nodes: make([]testNode, nodeCount)}
+		f.directory = initSizedDirectory(t, f.path, nodeCount)
 		defer f.directory.Close()
 		for index := range f.nodes {
 			f.nodes[index].stop = func() {}
@@ -57,8 +59,12 @@ func runFixture(t *testing.T, test func(*fixture)) {
 }
 
 func initDirectory(t testing.TB, path string) *bundle.Directory {
+	return initSizedDirectory(t, path, 3)
+}
+
+func initSizedDirectory(t testing.TB, path string, nodeCount int) *bundle.Directory {
 	text := "regions: [{id: north}]\ndepartments: [{id: food}]\ncategories: [{id: milk, department: food}]\naggregators:\n"
-	for index := range 3 {
+	for index := range nodeCount {
 		text += fmt.Sprintf("- {id: a%d, sync_address: 'a%[1]d.test:1', http_address: 'a%[1]d.test:2'}\n", index)
 	}
 	text += "stores:\n"
