@@ -90,6 +90,7 @@ func (e *engine) refreshCoverage() {
 	e.refreshRecordingSince()
 	e.refreshLaneCoverage()
 	e.listOverdueVoids()
+	e.listDirectPosts()
 	e.addWaitingGaps()
 	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
 	e.forgetEvictedRefunds(e.listReconciledDays())

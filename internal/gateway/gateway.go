@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -302,9 +303,10 @@ func (g *Gateway) commitQueue(own *batch) (hasBacklog bool) {
 	g.queue = nil
 	g.queueMutex.Unlock()
 	group = slices.DeleteFunc(group, func(member *batch) bool {
-		if err := g.checkLanes(member); err != nil {
+		if err := g.checkLaneID(member); err != nil {
 			member.err, member.isDone = err, true
 		}
+		member.laneRefusal = g.checkDirectPost(member)
 		return member.isDone
 	})
 	err := g.ensureEngine()
@@ -325,7 +327,7 @@ func (g *Gateway) commitQueue(own *batch) (hasBacklog bool) {
 		g.addFailedBatches(group)
 	}
 	for _, member := range group {
-		member.err, member.isDone = err, true
+		member.err, member.isDone = cmp.Or(err, member.laneRefusal), true
 	}
 	return hasBacklog
 }

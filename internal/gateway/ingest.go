@@ -52,9 +52,11 @@ type batch struct {
 	lane           *laneBatch
 	isReplay       bool
 	duplicateLines []int
-	report         IngestReport
-	err            error
-	isDone         bool
+	// laneRefusal is the result of checkDirectPost. If it is set, no line is recorded.
+	laneRefusal error
+	report      IngestReport
+	err         error
+	isDone      bool
 }
 
 // ingestBatches records each batch and fills in its report.
@@ -228,6 +230,9 @@ func (e *engine) ingestLine(
 	}
 	if existing != nil || err != nil {
 		return existing, err
+	}
+	if arrived.lacksLane {
+		return nil, newDirectPostRejection()
 	}
 	e.fillRecord(added, &transaction, prepared.lines, arrived.now)
 	added.ID, added.SuffixBytes = line.ID+idSuffix, len(idSuffix)

@@ -97,7 +97,8 @@ func decodeDoubts(text string) (d doubts, _ error) {
 	return d, nil
 }
 
-// encodeOwnDoubts returns the doubts for a reply. The result changes only with their days or the epoch.
+// encodeOwnDoubts returns the doubts for a reply. The result changes only with their days or the epoch, and with each
+// version that does not list them all yet.
 func (e *engine) encodeOwnDoubts() string {
 	gaps := &e.builder.gaps
 	current := doubts{Version: e.lastDoubts.Version, Outside: e.listOutsideDays()}
@@ -105,6 +106,7 @@ func (e *engine) encodeOwnDoubts() string {
 		Unacked: e.unackedOutsideDays, Mismatched: gaps[wire.Gap_CONTROL_TOTAL_MISMATCH],
 		Rejected: gaps[wire.Gap_REJECTED_TRANSACTIONS], Cleared: gaps[wire.Gap_CLEARED],
 	})
+	current.Rejected.addAll(e.rejected.unlistedPostDays)
 	for _, inherited := range e.state.Lanes.Inherited {
 		current.addAll(inherited)
 	}
@@ -113,7 +115,7 @@ func (e *engine) encodeOwnDoubts() string {
 	if e.hasClaimed {
 		current.Epoch = e.state.Epoch
 	}
-	if encodeDoubts(current) != encodeDoubts(e.lastDoubts) {
+	if encodeDoubts(current) != encodeDoubts(e.lastDoubts) || len(e.rejected.unlistedPostDays) > 0 {
 		current.Version = e.getNextVersion()
 	}
 	e.lastDoubts = current

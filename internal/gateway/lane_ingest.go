@@ -58,27 +58,14 @@ func (g *Gateway) IngestLane(header lane.Header, lines []pos.Line) (LaneReport, 
 	return LaneReport{own.report, own.lane.reply, own.lane.isOutOfSequence}, err
 }
 
-// checkLanes refuses a batch of a lane that the catalog lacks. On a day with lanes it also refuses a till's batch
-// without one: no outbox would bring it back after a loss, and the lanes would still prove the day.
-func (s *session) checkLanes(member *batch) error {
-	if member.lane != nil {
-		id := member.lane.header.Lane
-		if !slices.ContainsFunc(s.store.Lanes, func(listed chain.Lane) bool { return listed.ID == id }) {
-			return refusal.New(refusal.Invalid, "lane %q is not among the lanes of store %s in chain revision %d",
-				id, s.store.ID, s.catalog.Revision)
-		}
+// checkLaneID refuses a batch of a lane that the catalog lacks.
+func (s *session) checkLaneID(member *batch) error {
+	isOwn := func(listed chain.Lane) bool { return listed.ID == member.lane.header.Lane }
+	if member.lane == nil || slices.ContainsFunc(s.store.Lanes, isOwn) {
 		return nil
 	}
-	if member.isHistory || len(s.store.Lanes) == 0 {
-		return nil
-	}
-	for index := range member.lines {
-		if line := &member.lines[index]; line.Err == nil && s.hasLanes(s.getDay(line.Time.Unix())) {
-			return refusal.New(refusal.Conflict, "line %d is dated %s, on which store %s has lanes; nothing was saved; "+
-				"send the batch to a relay, or through an outbox", line.Number, s.getDay(line.Time.Unix()), s.store.ID)
-		}
-	}
-	return nil
+	return refusal.New(refusal.Invalid, "lane %q is not among the lanes of store %s in chain revision %d",
+		member.lane.header.Lane, s.store.ID, s.catalog.Revision)
 }
 
 // ingestLaneBatch is ingestBatch for a lane.

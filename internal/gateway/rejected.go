@@ -42,9 +42,11 @@ type rejectedList struct {
 	sequencesByID, sequencesByVoidedID map[string][]int64
 	// voidsByOriginalID has the sequences of the voids that arrived before their original.
 	voidsByOriginalID map[string][]int64
-	byteCount         int
-	changes           rejectedChanges
-	hasFile           bool
+	// unlistedPostDays is findUnlistedPostDays as of the last change.
+	unlistedPostDays daySet
+	byteCount        int
+	changes          rejectedChanges
+	hasFile          bool
 	// isFileOutdated is set while the file lacks a change, and needsSnapshot while the log lacks it too.
 	isFileOutdated, needsSnapshot bool
 }

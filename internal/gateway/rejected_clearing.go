@@ -18,10 +18,13 @@ func (e *engine) listOriginalsOfRejections() error {
 }
 
 // clearDays forgets every rejection of days. An entry that has another day outside them stays for that day, and a
-// void keeps waiting for its original.
+// void keeps waiting for its original. A refused post that is no gap yet stays too.
 func (l *rejectedList) clearDays(days cell.DayRange) {
 	for index := range l.Entries {
 		entry := &l.Entries[index]
+		if entry.isUnlistedPost() {
+			continue
+		}
 		entry.ClearedRefundDays = slices.Clone(entry.ClearedRefundDays)
 		if slices.ContainsFunc(append([]cell.Day{entry.Day, entry.OtherDay}, entry.PossibleDays...), days.Contains) {
 			entry.ClearedRefundDays.addAll(entry.listChangedDays(days))
@@ -43,7 +46,7 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 		}
 	}
 	l.removeEntries(func(entry *RejectedEntry) bool {
-		isRemoved := days.Contains(entry.Day) && !entry.isWaitingVoid()
+		isRemoved := days.Contains(entry.Day) && !entry.isWaitingVoid() && !entry.isUnlistedPost()
 		if isRemoved {
 			l.ClearedRefundDays.addAll(entry.ClearedRefundDays)
 		}

@@ -71,6 +71,9 @@ func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
 	voidDays := l.listVoidDays()
 	l.addEvictedDays(l.removeEntries(func(entry *RejectedEntry) bool {
 		isEvicted := isSelected(entry)
+		if isEvicted && entry.isUnlistedPost() {
+			l.listDirectPost(entry)
+		}
 		if isEvicted {
 			l.addEvictedRefund(entry)
 			l.ClearedRefundDays.addAll(entry.ClearedRefundDays)

@@ -20,6 +20,8 @@ const (
 	CodeTooOld      = "too_old"
 	CodeFutureTime  = "future_time"
 	CodeStoreClosed = "store_closed"
+	// CodeNoLane marks a transaction of a batch that was refused because it had no lane.
+	CodeNoLane = "no_lane"
 	// CodeReported marks a receipt that a client could not turn into a transaction.
 	CodeReported = "reported"
 )
@@ -180,7 +182,7 @@ func (e *engine) listRejectedDays() {
 	for _, refunds := range e.rejected.EvictedRefunds {
 		days.addAll(refunds.Days)
 	}
-	e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
+	e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS], e.rejected.unlistedPostDays = days, e.rejected.findUnlistedPostDays()
 }
 
 // ListRejected returns the rejected list's entries, oldest first.

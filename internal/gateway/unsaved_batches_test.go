@@ -7,23 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/knownbug"
-	"github.com/storesum/storesum/internal/refusal"
 )
-
-func TestRefusedDirectPostFlagsItsDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact without the refused sales`) {
-		return
-	}
-	s := newSyncedLaneStore(t)
-	_, err := s.Ingest(encodeLines(t, newSales("direct", 20, oneDay+10*time.Hour)), false)
-	if refusal.GetCode(err) != refusal.Conflict {
-		t.Fatalf("Ingest returns %v, expected a conflict", err)
-	}
-	s.reportUntil(3*oneDay, s.a, s.b)
-	if !s.isFlagged(1) {
-		t.Error("day 1 is exact without the refused sales")
-	}
-}
 
 func TestFailedSaveOfAReturnFlagsTheDayOfItsSale(t *testing.T) {
 	if knownbug.ExpectFailure(t, `day 0 is exact without the refund of its sale`) {

@@ -22,6 +22,8 @@ const maxFutureTime = 24 * time.Hour
 type arrival struct {
 	clockReading
 	isHistory, isFromLane bool
+	// lacksLane is set if checkDirectPost has refused the batch.
+	lacksLane bool
 	// isResubmitted is set if an operator resubmits the line.
 	isResubmitted bool
 	// isClockUnchecked is set while no aggregator or operator has given this process a time.
@@ -55,6 +57,7 @@ func (e *engine) newArrival(member *batch, reading clockReading) *arrival {
 	arrived := &arrival{
 		clockReading: reading, isHistory: member.isHistory || member.isReplay, isFromLane: member.lane != nil,
 		windowEnd: reading.getEarliest(), windowDays: e.catalog.CorrectionWindowDays,
+		lacksLane:         member.laneRefusal != nil,
 		isResubmitted:     member.isResubmission && !member.isRetry,
 		confirmationLimit: e.clock.getConfirmationLimit(reading),
 		isClockUnchecked:  e.clock.reader != nil && !e.clock.isRestartMeasured && e.clock.central.IsZero(),

@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/refusal"
 )
 
 const (
@@ -26,11 +27,12 @@ const (
 	inputTotals        action = "totals"
 	inputClearing      action = "clearing"
 	inputLaneDeletion  action = "lane_deletion"
+	inputDirectPost    action = "direct_post"
 )
 
 var doubtInputs = []action{
 	inputCorrectedLine, inputCorrectedLine, inputRejectedLine, inputConflict, inputReusedID, inputImport, inputCutImport,
-	inputRefusedImport, inputMismatch, inputTotals, inputTotals, inputClearing, inputLaneDeletion,
+	inputRefusedImport, inputMismatch, inputTotals, inputTotals, inputClearing, inputLaneDeletion, inputDirectPost,
 }
 
 // addSale adds a sale to the journal. Nothing refers to it, and no lane has it yet. Its amount is unique, so that
@@ -74,6 +76,8 @@ func (r *doubtRunner) addInput(m *machine, kinds ...action) {
 		requireValue(m.gateway.ClearGaps(toDate(pastDay), toDate(pastDay)))
 	case inputLaneDeletion:
 		r.deleteLane(m)
+	case inputDirectPost:
+		r.postDirectly(m)
 	}
 	r.relays[0].deliverBatch(m, r.now, unlimitedLineCount)
 }
@@ -95,6 +99,21 @@ func (r *doubtRunner) addRejectedLine(m *machine, isCorrected bool) {
 	r.relays[0].deliverBatch(m, r.now, unlimitedLineCount)
 	if isCorrected {
 		requireValue(m.gateway.ResolveRejections([]string{wrong.ID}))
+	}
+}
+
+// postDirectly posts a sale without a lane. After the refusal, its till sends it to a relay, or drops it.
+func (r *doubtRunner) postDirectly(m *machine) {
+	sale := r.addSale(r.now)
+	line := buildLine(sale)
+	line.Number = 1
+	if _, err := m.gateway.Ingest([]pos.Line{line}, false); refusal.GetCode(err) != refusal.Conflict {
+		panic(fmt.Sprintf("a direct post returns %v, expected a conflict", err))
+	}
+	if r.drawEvent(0.5) {
+		r.confirmWithCopy(relayLine{Line: buildLine(sale), recorded: sale, confirmedAt: r.now})
+	} else {
+		r.lackingDays |= newDaySet(getDay(r.now), getDay(r.now))
 	}
 }
 

@@ -559,7 +559,7 @@ components:
           type: object
           description: By differing field, the control total minus the recorded one. Local callers only.
           additionalProperties: {type: integer}
-    RejectionCode: {type: string, enum: [invalid, conflict, too_old, future_time, store_closed, reported]}
+    RejectionCode: {type: string, enum: [invalid, conflict, too_old, future_time, store_closed, no_lane, reported]}
     Transaction:
       type: object
       description: One line of the request. Unknown fields are ignored.
