@@ -44,6 +44,9 @@ func (e *engine) isCorrectedBy(entry *RejectedEntry, saved *pos.Transaction) (bo
 	if !rejectedAt.IsZero() && saved.Time.Sub(rejectedAt) > e.getWindow()+maxFutureTime {
 		return false, nil
 	}
+	if !entry.OriginalBefore.IsZero() { // A later transaction reuses the id.
+		return !saved.Time.After(entry.OriginalBefore), nil
+	}
 	if entry.Code == CodeNoLane { // Another till can use the same id.
 		return new(e.shoppers.hashTransaction(*saved)).HashContent() == entry.Transaction.HashContent(), nil
 	}

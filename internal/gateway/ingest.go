@@ -133,7 +133,14 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			if rejected.lacksOriginal {
 				linkedIDs = append(linkedIDs, line.OriginalID)
 			}
-			switch isNew := e.saveRejection(line, rejected, arrived, resubmitted); {
+			previousSequence := e.rejected.LastSequence
+			isNew := e.saveRejection(line, rejected, arrived, resubmitted)
+			if rejected.lacksOriginal && e.rejected.LastSequence > previousSequence {
+				if err := e.reportDeletedOriginal(line, arrived); err != nil {
+					return nil, err
+				}
+			}
+			switch {
 			case !isNew:
 				member.countDuplicate(&report, line)
 			case rejected.lacksOriginal && member.lane != nil:
@@ -152,6 +159,9 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			e.noteUnstableVerdict(member, line.Time, nil, arrived)
 			e.discardOutdatedEvidence(member, saved.Day)
 			e.reportEvictedVoid(saved, reading.now)
+			if err := e.reportDeletedOriginal(line, arrived); err != nil {
+				return nil, err
+			}
 			if !member.isHistory {
 				e.markFirstLiveDay(saved.Day)
 			}

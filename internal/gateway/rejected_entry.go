@@ -41,8 +41,11 @@ type RejectedEntry struct {
 	// original's links, as of the last release. They are gaps too.
 	ReceiptID   string     `json:"receipt_id,omitempty"`
 	RevisedDays []cell.Day `json:"revised_days,omitempty"`
-	// ClearedRefundDays would be changed by the entry, one of whose own days is cleared. They are gaps until it is saved.
+	// ClearedRefundDays would be changed by the entry, one of whose own days is cleared, or by the refund of a
+	// deleted original. They are gaps until the entry is saved.
 	ClearedRefundDays daySet `json:"cleared_refund_days,omitempty"`
+	// OriginalBefore, unless zero, marks the original of a late refund, which may be deleted. It is dated no later.
+	OriginalBefore time.Time `json:"original_before,omitzero"`
 	// Transaction is nil for a malformed line, whose shopper id cannot be located and hashed.
 	Transaction *pos.Transaction `json:"transaction,omitempty"`
 }

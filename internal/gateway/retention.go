@@ -8,7 +8,6 @@ import (
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/txlog"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 // segmentSummary is what outlives a log segment, and what decides when it may be deleted.
@@ -34,8 +33,8 @@ func (e *engine) summarizeSegment(positions txlog.Range) (*segmentSummary, error
 }
 
 // deleteExpired drops the oldest segments while all their transactions are released and acked, and are dated and
-// arrived before windowStart and before the window of each missing lane. Until the ack, the log is their only copy
-// apart from the checkpoint. The files are removed after the checkpoint that records this.
+// arrived before windowStart. Until the ack, the log is their only copy apart from the checkpoint.
+// The files are removed after the checkpoint that records this.
 func (e *engine) deleteExpired(windowStart time.Time) error {
 	e.buffer.Prune(e.getDay(windowStart.Unix()))
 	// The clock is confirmed now, and may have been ahead at the loss.
@@ -45,7 +44,7 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 		return nil
 	}
 	e.evictRejections(windowStart)
-	start, retainedSince := e.state.Log.Start, minTime(windowStart, e.findAwaitedTime().Add(-e.getWindow()))
+	start := e.state.Log.Start
 	for _, end := range e.log.ListSegmentStarts() {
 		if unsent := e.getUnsentReleases(); unsent != nil && end > unsent.LogStart {
 			break
@@ -63,7 +62,7 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 			e.oldestSegment = summary
 		}
 		oldest := e.oldestSegment
-		if oldest.latestActivity >= retainedSince.Unix() ||
+		if oldest.latestActivity >= windowStart.Unix() ||
 			oldest.lastDay >= min(e.buffer.GetEarliestPendingDay(), e.findFirstUnackedDay()) {
 			break
 		}
@@ -84,24 +83,6 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 		_ = e.directory.Remove(damagedCheckpointName) // It has shopper hashes. Usually it does not exist.
 	}
 	return nil
-}
-
-// findAwaitedTime returns the start of the time that a missing lane has yet to report, or the current time. That lane
-// can have confirmed a refund of any transaction in the correction window before it. A lane is not awaited for a hole
-// in its claims, for a day that is no gap, or after the day that follows its last.
-func (e *engine) findAwaitedTime() time.Time {
-	awaited, today := e.clock.now, e.getDay(e.clock.now.Unix())
-	for _, listed := range e.store.Lanes {
-		through, missingDays := e.state.Lanes.Cursors[listed.ID].GetThrough(), e.builder.gaps[wire.Gap_MISSING_LANE]
-		if !through.IsZero() {
-			missingDays = missingDays.intersect(daySet{{First: e.getDay(through.Unix()), Last: cell.MaxDay}})
-		}
-		if len(missingDays) > 0 && (listed.IsExpected(today) || listed.IsExpected(today-1)) {
-			dayStart, _ := e.store.Calendar.GetDayBounds(missingDays[0].First)
-			awaited = minTime(awaited, maxTime(dayStart, through))
-		}
-	}
-	return awaited
 }
 
 // findFirstUnackedDay returns the first date of a transaction that an unacked cell can hold, or a day past cell.MaxDay.

@@ -2,11 +2,10 @@ package gateway
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -31,48 +30,86 @@ func (s *laneStore) tradeInLaneA(firstDay, lastDay time.Duration) {
 	}
 }
 
-func TestRefundOfAMissingLaneRevisesItsSale(t *testing.T) {
-	const refundTime = 3*oneDay + 10*time.Hour
-	for name, refund := range map[string]simulate.Transaction{
-		"void":            newVoid("refund", firstLaneSaleID, refundTime),
-		"void with lines": newVoidWithLines("refund", firstLaneSaleID, refundTime, 100),
-		"return":          newReturn("refund", firstLaneSaleID, refundTime, 100),
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStoreWithMissingLane(t)
-			s.confirmInRelay(s.b, s.b, refundTime, refund)
-			s.reportUntil(8*oneDay+8*time.Hour, s.a, s.b)
-			s.settle()
-			s.syncAsNewProcess()
-			if cents := s.sumCentralDay(0)[cell.RefundCents]; cents != 100 || s.isFlagged(0) {
-				t.Errorf("day 0 has refunds of %d cents and isFlagged=%t, expected 100 and no flag", cents, s.isFlagged(0))
-			}
-			s.reportUntil(8*oneDay+10*time.Hour, s.a, s.b)
-			s.requireDeleted(firstLaneSaleID)
-		})
+const lateRefundTime = 3*oneDay + 10*time.Hour
+
+func listLateRefunds(originalID string) map[string]simulate.Transaction {
+	return map[string]simulate.Transaction{
+		"void":            newVoid("refund", originalID, lateRefundTime),
+		"void with lines": newVoidWithLines("refund", originalID, lateRefundTime, 100),
+		"return":          newReturn("refund", originalID, lateRefundTime, 100),
 	}
 }
 
-func TestRetentionWaitsOnlyWhileAMissingLaneIsAwaited(t *testing.T) {
-	for name, endWait := range map[string]func(*laneStore){
-		"clearing": func(s *laneStore) {
-			_, err := s.ClearGaps(getTestDay(3), getTestDay(6))
-			s.requireNoError(err)
-		},
-		"control totals": func(s *laneStore) { s.closeWithRecordedCounts(3, 6) },
-		"end of the lane": func(s *laneStore) {
-			s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b", To: new(getTestDay(7))})
-		},
-		"deletion": func(s *laneStore) { s.setLanes(chain.Lane{ID: "a"}) },
-		"replaced outbox": func(s *laneStore) {
-			s.sendThrough(&testOutbox{laneID: "b", id: "b2", since: 7 * oneDay})
-		},
-	} {
+func TestMissingLaneDelaysNoDeletion(t *testing.T) {
+	newStoreWithMissingLane(t).requireDeleted(firstLaneSaleID)
+}
+
+func TestLateRefundOfADeletedSaleFlagsItsDay(t *testing.T) {
+	for name, refund := range listLateRefunds(firstLaneSaleID) {
+		for _, hasConfirmation := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, "/", hasConfirmation), func(t *testing.T) {
+				s := newStoreWithMissingLane(t)
+				if hasConfirmation {
+					s.confirmInRelay(s.b, s.b, lateRefundTime, refund)
+				} else {
+					s.b.lines = append(s.b.lines, refund)
+				}
+				s.sendThrough(s.b)
+				s.restart(s.disk.CopyAfterPowerLoss(nil))
+				s.syncAsNewProcess()
+				s.reportUntil(8*oneDay+8*time.Hour, s.a, s.b)
+				s.sendThrough(s.a, newSale(firstLaneSaleID, 8*oneDay+8*time.Hour, 100))
+				s.closeWithRecordedCounts(0, 7)
+				s.reportUntil(20*oneDay, s.a, s.b) // The entry is evicted.
+				if !s.isFlagged(0) {
+					t.Errorf("day 0 is exact without the refund; the gaps are %q", s.formatGaps())
+				}
+				_, err := s.ClearGaps(getTestDay(0), getTestDay(8))
+				s.requireNoError(err)
+				if gaps := s.formatGaps(); strings.Contains(gaps, "rejected_transactions") {
+					t.Errorf("the gaps are %q after the clearing", gaps)
+				}
+			})
+		}
+	}
+}
+
+func TestLateRefundOfARetainedSaleFlagsNothing(t *testing.T) {
+	sale := newSale("late", lateRefundTime-time.Minute, 100)
+	for name, refund := range listLateRefunds(sale.ID) {
+		for _, isSaleFirst := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, "/", isSaleFirst), func(t *testing.T) {
+				s := newStoreWithMissingLane(t)
+				if isSaleFirst {
+					s.b.lines = append(s.b.lines, sale)
+				}
+				s.sendThrough(s.b, refund)
+				s.confirmInRelay(s.a, s.a, lateRefundTime, sale)
+				s.reportUntil(8*oneDay+8*time.Hour, s.a, s.b)
+				if s.isFlagged(0) || s.isFlagged(3) {
+					t.Errorf("day 0 or 3 is flagged; the gaps are %q", s.formatGaps())
+				}
+			})
+		}
+	}
+}
+
+func TestPromptRefundOfAnUnknownIDFlagsNothingInAReplay(t *testing.T) {
+	for name, refund := range listLateRefunds("unknown") {
 		t.Run(name, func(t *testing.T) {
-			s := newStoreWithMissingLane(t)
-			endWait(s)
-			s.tradeInLaneA(8, 15) // A loss postpones the deletion by one correction window.
+			s := newSyncedLaneStore(t)
+			s.setCorrectionWindow(4)
+			s.tradeInBothLanes(2*oneDay + 9*time.Hour)
+			s.reportUntil(lateRefundTime, s.a, s.b)
+			s.sendThrough(s.b, refund)
+			for day := 3 * oneDay; day <= 6*oneDay; day += oneDay {
+				s.tradeInBothLanes(day + 12*time.Hour)
+				s.syncAsNewProcess()
+			}
 			s.requireDeleted(firstLaneSaleID)
+			s.b.id = "b2"
+			s.reportUntil(7*oneDay+8*time.Hour, s.a, s.b)
+			s.requireGaps("")
 		})
 	}
 }

@@ -47,7 +47,7 @@ paths:
         "200": {$ref: "#/components/responses/IngestReport"}
         "409":
           description: >-
-            Nothing was saved. If the batch does not continue from its lane's cursor, the reply has lane, time,
+            No transaction was recorded. If the batch does not continue from its lane's cursor, the reply has lane, time,
             correction_window_days and tills_retry beside error. Otherwise the batch lacks the lane that its days need.
         default: {$ref: "#/components/responses/Error"}
   /v1/transactions/list:
@@ -370,8 +370,9 @@ paths:
                         revised_days: {type: array, items: {type: string, format: date}, description: "Other days that the entry would change, also gaps."}
                         cleared_refund_days:
                           type: array
-                          description: Days that an entry with a cleared day would change. They are gaps until it is saved.
+                          description: Days that an entry with a cleared day, or a late refund, would change. They are gaps until it is saved.
                           items: {type: object, properties: {from: {type: string, format: date}, to: {type: string, format: date}}}
+                        original_before: {type: string, format: date-time, description: "The id is the original of a late refund, is dated no later, and may be deleted."}
                         rejected_at: {type: string, format: date-time}
                         transaction:
                           type: object
