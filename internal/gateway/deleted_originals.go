@@ -11,8 +11,8 @@ import (
 )
 
 // reportDeletedOriginal follows the first verdict that records line, or lets it wait for its original. If that
-// original may be deleted, it lists it as rejected, with the deleted days that the refund could have revised. No control
-// totals count a refund on those days, so only the original's arrival or the operator ends their gaps.
+// original may be deleted, it lists it as rejected, with the deleted days that the refund could have revised. No
+// control totals count a refund on those days, so only the original's arrival or the operator ends their gaps.
 func (e *engine) reportDeletedOriginal(line *pos.Line, arrived *arrival) error {
 	if !arrived.isFromLane || line.Type == pos.Sale || line.OriginalID == "" {
 		return nil
