@@ -32,6 +32,23 @@ Each commit had its own cache directory, which its first run filled. Both histor
 The median page p99 is 71 before and 77 after. Each commit missed the target of 100 once, in the run that had just written its history. The 212 arose outside the drain, and was not investigated.
 0.6.0 had the higher p50 and p99 in three of four pairs, so a cost of a few percent is possible. Four runs cannot separate it from noise.
 
+## The storm with confirmed requests: `35c90a62` and `f0f84a76`
+
+The same command and method, on a commit that confirms the catalog for each request. Again both histories have 1,752,680,708 cells, and every run answered 759 pages a second, refused none and had no wrong answer among 17.
+
+| | 0.5.0 | `f0f84a76` |
+|---|---|---|
+| Page p99 | 233, 54, 146, 52 | 131, 57, 77, 61 |
+| Page p50 | 12.2, 11.2, 12.4, 11.0 | 12.8, 11.9, 12.5, 11.4 |
+| Page p99 during the drain | 332, 68, 199, 68 | 205, 68, 100, 77 |
+| Drain, s | 4.05, 4.10, 4.18, 4.20 | 4.16, 4.25, 4.50, 4.15 |
+| Long queries, p99 | 1,174, 615, 1,215, 739 | 694, 605, 884, 789 |
+| `storm_cpu_s` | 14.7, 14.7, 15.5, 14.8 | 14.9, 15.7, 17.1, 15.5 |
+| Wait for the host's cores, s | 12, 5, 6, 2 | 7, 3, 10, 1 |
+
+The page p50 and the storm's CPU time were higher in all four pairs: by 1 to 7% and by 1 to 11%. That is the first consistent difference. The p99 varies more between runs of one commit than between the commits.
+The 233 of 0.5.0 also shows that the 212 above needs no cause in 0.6.0.
+
 ## The store: `35c90a62` and `88d3dd30`
 
 Each run began with `bench gateway` alone. Then `bench store-failover` ran on 10 cores, beside three `bench day-close` on the other 22.
