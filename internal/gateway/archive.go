@@ -14,6 +14,9 @@ type archivedDay struct {
 	balance.Amounts
 	// FirstSale is the time of the earliest deleted sale, in Unix seconds, or 0 if it is not known.
 	FirstSale int64 `json:"first_sale,omitempty"`
+	// SaleCount includes the cancelled sales, so unlike Footfall it is the same for either booking of a prompt void. It is
+	// 0 if it is not known.
+	SaleCount int64 `json:"sale_count,omitempty"`
 }
 
 // archiveDeletedDays updates recovery.Archived. deleted sums what has left the log since the last adoption. A day may
@@ -28,7 +31,7 @@ func (e *engine) archiveDeletedDays(deleted dailyTotals) {
 		known.Paid = known.Paid.Subtract(totals.UnlinkedVoids)                  // Their originals may have been cancelled.
 		known.Paid = known.Paid.Subtract(e.state.Received[day].ReplacedReturns) // Both sums have them.
 		if known.Footfall > current.Archived[day].Footfall {
-			current.Archived[day] = archivedDay{known, totals.FirstSale}
+			current.Archived[day] = archivedDay{known, totals.FirstSale, totals.countSales() + e.state.Received[day].countSales()}
 		}
 	}
 }
@@ -40,6 +43,7 @@ func (e *engine) recoverArchivedSales() {
 	for day, archived := range current.Archived {
 		switch deleted := archived.Subtract(e.state.Received[day].toAmounts()); {
 		case deleted.Footfall <= 0:
+		case archived.SaleCount != 0 && archived.SaleCount <= e.state.Received[day].countSales(): // The log has them again.
 		case archived.FirstSale > e.builder.recordedThrough: // No cell can hold them.
 			deleted.Refunds = deleted.Paid
 			current.AddCounted(day, deleted)

@@ -37,9 +37,6 @@ func requireBookingBesideReturns(t *testing.T, minCents int64) {
 
 // The first failback archives the deleted day, which has a refunded void, and its replay cancels that sale instead.
 func TestSecondFailbackKeepsAnArchivedDayWithARefundedVoid(t *testing.T) {
-	if knownbug.ExpectFailure(t, `failback on day 22: day 1 has \[8000 80 40 50 200 2 80\] and isFlagged=true`) {
-		return
-	}
 	s := newLaneStore(t)
 	s.setCorrectionWindow(4)
 	for day := range time.Duration(8) {

@@ -64,6 +64,7 @@ func (l *Ledger) RecoverDeleted(deleted map[cell.Day]Amounts) Corrections {
 		}
 		if excess != g.Balance && (excess.Footfall > 0 || g.IsFlagged) {
 			g.setFlag()
+			excess = excess.Subtract(g.sumRebookedRefunds()) // deleted has them too, if its sums had them as refunds.
 			corrections.takeIfCertain(g, excess.SelectSales())
 			corrections.takeIfCertain(g, excess.selectPaid())
 		}

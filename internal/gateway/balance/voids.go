@@ -60,6 +60,16 @@ func (g *group) setRebooked(index int, isRebooked bool) {
 	}
 }
 
+// sumRebookedRefunds returns what the balance has gained from the voids that only the log books as cancellations.
+func (g *group) sumRebookedRefunds() (sum Amounts) {
+	for _, void := range g.PromptVoids {
+		if void.IsRebooked && !void.IsRefund {
+			sum = sum.Add(void.getRebooking())
+		}
+	}
+	return sum
+}
+
 // rebookVoids selects the voids whose other booking makes the log's sales equal the adopted ones or, once the log is
 // whole, its refunds paid apart from some new ones. If no sum shows them, the selection stays.
 func (r *reconciliation) rebookVoids(g *group) {
