@@ -46,12 +46,40 @@ func (e *engine) upgradeRecovery() {
 		for day := range held.Counted {
 			e.state.Deleted.add(day, dayTotals{})
 		}
-		if len(held.listDays(func(t dayTotals) bool { return !t.Paid.IsZero() })) > 0 {
+		if len(held.listDays(hasRefundsPaid)) > 0 {
 			e.revokeVerification(e.listDaysRevisableAtQuarantine())
 		}
 		e.state.Quarantine = nil
 	}
 }
+
+// markDroppedQuarantine upgrades state version 8. An adopted version without a recovery from it is that of a restore
+// whose quarantine an earlier upgrade has dropped. Its days were deleted or adopted then, and are not known, so each such
+// day that has changed since that version counts as replayed.
+func (e *engine) markDroppedQuarantine() {
+	current := &e.state.Recovery
+	if e.state.AdoptedVersion == 0 || current.Reason == wire.Gap_GATEWAY_REPLACED {
+		return
+	}
+	held, lastDay := &quarantine{Held: dailyTotals{}}, e.getDay(max(e.state.DeletedThrough, current.Horizon))
+	for _, info := range e.cells.ListDays() {
+		if info.Day <= lastDay && info.Version > e.state.AdoptedVersion {
+			held.Held[info.Day] = e.state.Received[info.Day]
+		}
+	}
+	e.addReplayCaveats(held)
+	if current.IsLogApplied { // That adoption has corrected or flagged the refunds.
+		return
+	}
+	var saleDays daySet
+	for _, paidDays := range held.listDays(hasRefundsPaid) {
+		start, _ := e.store.Calendar.GetDayBounds(paidDays.First)
+		saleDays.add(e.getFirstRevisableDay(start.Unix()), paidDays.Last)
+	}
+	e.revokeVerification(saleDays)
+}
+
+func hasRefundsPaid(t dayTotals) bool { return !t.Paid.IsZero() }
 
 // listDays returns the days whose replayed transactions match.
 func (q *quarantine) listDays(matches func(dayTotals) bool) (days daySet) {

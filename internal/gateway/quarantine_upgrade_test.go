@@ -7,7 +7,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/basket"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -25,6 +24,8 @@ func upgradeFinishedQuarantine(t *testing.T, version int, replayed dayTotals) *t
 		e.state.AdoptedVersion = 1
 		if version < 8 {
 			e.state.Quarantine = &quarantine{Horizon: e.state.DeletedThrough, Held: dailyTotals{getTestDay(1): replayed}}
+		} else {
+			e.state.Received.add(getTestDay(1), dayTotals{Paid: replayed.Paid})
 		}
 		return nil
 	})
@@ -64,10 +65,21 @@ func TestUpgradeFlagsTheSaleDaysOfAnEarlierReplayedRefund(t *testing.T) {
 }
 
 func TestUpgradeMarksAReplayWhoseQuarantineWasDropped(t *testing.T) {
-	if knownbug.ExpectFailure(t, "has no caveat") {
-		return
-	}
 	if s := upgradeFinishedQuarantine(t, 8, replayedSale); !s.hasCaveatOnDay(wire.Caveat_UNALLOCATED_REPLAY, 1) {
 		t.Error("the replayed day has no caveat")
+	}
+}
+
+func TestUpgradeFlagsOnlyTheDaysThatADroppedQuarantineCanHaveChanged(t *testing.T) {
+	for _, refundCents := range []int64{0, 300} {
+		s := upgradeFinishedQuarantine(t, 8, dayTotals{Paid: basket.Amount{Cents: refundCents}})
+		for day := range 3 {
+			if actual := s.hasCaveatOnDay(wire.Caveat_UNVERIFIED, day); actual != (day <= 1 && refundCents != 0) {
+				t.Errorf("refundCents=%d: day %d is unverified: %t", refundCents, day, actual)
+			}
+		}
+		if s.hasCaveatOnDay(wire.Caveat_UNALLOCATED_REPLAY, 2) {
+			t.Errorf("refundCents=%d: day 2, whose raw data is retained, has the caveat of a replay", refundCents)
+		}
 	}
 }

@@ -97,6 +97,8 @@ func (e *engine) upgradeState() error {
 	}
 	if e.state.Version <= 7 {
 		e.upgradeRecovery()
+	} else {
+		e.markDroppedQuarantine()
 	}
 	e.state.Version, e.needsCheckpoint = stateVersion, true
 	return e.upgradeOrigins()
