@@ -54,10 +54,7 @@ func (e *engine) adoptCells(a adoption) error {
 	if err := cmp.Or(e.findUnreleasedSlots(), e.requireHourlySales()); err != nil {
 		return err
 	}
-	e.state.Recovery.Reserves, err = e.findLostReserves(a.base)
-	if err != nil {
-		return err
-	}
+	e.state.Recovery.Reserves = e.findLostReserves(a.base)
 
 	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
 	for day, totals := range e.state.Received { // The log has no evicted void.

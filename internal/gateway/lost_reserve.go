@@ -1,10 +1,10 @@
 package gateway
 
-// A correction has no shoppers, so it cannot leave alone. But a version that lists a reserved hour has k buyers of that
-// hour in no cell, and the correction from a whole log has all of them.
+// A correction has no shoppers, so it cannot leave alone. But the correction from a whole log has each sale that is in no
+// cell. Those have k buyers if the adopted version lists a reserved hour, or if the log shows it for the hours without a
+// cell.
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -20,8 +20,8 @@ import (
 // lostReserve is a part of an open day that the adopted version held back.
 type lostReserve struct {
 	Slot cell.Slot `json:"slot"`
-	// IsWholeHour is set if the adopted cells hold no sale of that hour. HasCancellation is set once one is cancelled.
-	IsWholeHour     bool `json:"is_whole_hour,omitempty"`
+	// HasCancellation is set once a cancellation may have taken a buyer out of it. The log does not show which lines of
+	// the hour were held back.
 	HasCancellation bool `json:"has_cancellation,omitempty"`
 	// IsCorrected is set once a correction of the day's sales has become pending.
 	IsCorrected bool `json:"is_corrected,omitempty"`
@@ -41,62 +41,98 @@ func (e *engine) findUnreleasedSlots() error {
 			e.state.Lanes.SettledDays.contains(info.Day) || len(current.ListGroupDays(info.Day)) > 1 {
 			continue
 		}
-		releasedSlots, err := e.findReleasedSlots(info.Day)
+		cells, err := e.cells.ReadDay(info.Day)
 		if err != nil {
 			return err
 		}
-		if releasedSlots>>cell.NoSlot == 0 {
+		if releasedSlots := findReleasedSlots(cells); releasedSlots>>cell.NoSlot == 0 {
 			current.UnreleasedSlots[info.Day] = ^releasedSlots
 		}
 	}
 	return nil
 }
 
-// findReleasedSlots returns a bit for each slot of day whose cells can hold a sale.
-func (e *engine) findReleasedSlots(day cell.Day) (releasedSlots uint64, err error) {
-	cells, err := e.cells.ReadDay(day)
+// findReleasedSlots returns a bit for each slot in which cells, those of one day, can hold a sale.
+func findReleasedSlots(cells []cell.Cell) (releasedSlots uint64) {
 	for _, c := range cells {
 		// A day cell usually has only refunds until the close.
 		if c.View == cell.ViewPartition && (c.Slot != cell.NoSlot || toSalesAmounts(c.Values) != balance.Amounts{}) {
 			releasedSlots |= 1 << c.Slot
 		}
 	}
-	return releasedSlots, err
+	return releasedSlots
 }
 
 // findLostReserves returns, by day, the reserves of base whose whole hours belong in the balance.
-func (e *engine) findLostReserves(base *wire.Summary) (map[cell.Day]lostReserve, error) {
+func (e *engine) findLostReserves(base *wire.Summary) map[cell.Day]lostReserve {
 	current, reserves := &e.state.Recovery, map[cell.Day]lostReserve{}
 	for _, hourStart := range base.ReservedHours {
 		day, slot := e.store.Calendar.GetSlot(time.Unix(hourStart, 0))
 		_, hourEnd := e.store.Calendar.GetSlotBounds(day, slot)
 		if current.SaleDays.contains(day) && !current.isUnreleased(day, slot) && hourEnd.Unix()-1 <= current.Horizon {
-			releasedSlots, err := e.findReleasedSlots(day)
-			if err != nil {
-				return nil, err
-			}
-			isWholeHour := releasedSlots&(1<<slot|1<<cell.NoSlot) == 0 && len(current.ListGroupDays(day)) == 1
-			reserves[day] = lostReserve{Slot: slot, IsWholeHour: isWholeHour}
+			reserves[day] = lostReserve{Slot: slot}
 		}
 	}
-	return reserves, nil
+	return reserves
 }
 
 // discardReserve follows void, a cancellation in the balance, which may take a buyer out of a reserve. sale may be nil.
-// Only the buyers of a whole hour can be counted again: the log does not show which lines of another were held back.
 func (c *recovery) discardReserve(void, sale *link.Record) {
-	switch reserve, found := c.Reserves[void.SaleDay]; {
-	case !found || sale != nil && sale.Slot != reserve.Slot:
-	case sale != nil && reserve.IsWholeHour:
+	if reserve, found := c.Reserves[void.SaleDay]; found && (sale == nil || sale.Slot == reserve.Slot) {
 		reserve.HasCancellation = true
 		c.Reserves[void.SaleDay] = reserve
-	default:
-		delete(c.Reserves, void.SaleDay)
 	}
 }
 
-// countHourBuyers returns the number of shoppers whose uncancelled sales of one hour do not net to zero.
-func (e *engine) countHourBuyers(day cell.Day, slot cell.Slot) (int, error) {
+// countUnreleasedBuyers returns a lower bound on the buyers who have a basket of the group of day in the balance and in
+// no cell. A basket of an hour without a cell has left only if a day cell has its footfall.
+func (e *engine) countUnreleasedBuyers(day cell.Day) (int, error) {
+	current, releasedSlots := &e.state.Recovery, map[cell.Day]uint64{}
+	groupDays, outdatedDays := current.ListGroupDays(day), e.listPossiblyOutdatedDays()
+	joinedDays := slices.Sorted(slices.Values(append(e.buffer.ListJoinedDays(day), groupDays...)))
+	var dayCellFootfall int64
+	for _, joined := range slices.Compact(joinedDays) {
+		if e.isPartlyDeleted(joined) || e.cells.IsExpired(joined) || outdatedDays.contains(joined) {
+			return 0, nil
+		}
+		cells, err := e.cells.ReadDay(joined)
+		if err != nil {
+			return 0, err
+		}
+		releasedSlots[joined] = findReleasedSlots(cells)
+		dayCells := slices.DeleteFunc(cells, func(c cell.Cell) bool { return c.Slot != cell.NoSlot })
+		dayCellFootfall += max(sumFootfall(dayCells), 0)
+	}
+	basketCents, err := e.listBasketCents(func(sale *link.Record) bool {
+		return current.mayHold(sale) && slices.Contains(groupDays, sale.Day) && releasedSlots[sale.Day]>>sale.Slot&1 == 0
+	})
+	return countRemainingBuyers(basketCents, dayCellFootfall), err
+}
+
+// countRemainingBuyers returns the fewest buyers whose cents are not zero once any removedCount baskets are removed.
+func countRemainingBuyers(basketCents map[basket.Shopper][]int64, removedCount int64) int {
+	var removalCosts []int64
+	for _, cents := range basketCents {
+		var netCents int64
+		for _, added := range cents {
+			netCents += added
+		}
+		switch {
+		case slices.Min(cents) > 0 || slices.Max(cents) < 0:
+			removalCosts = append(removalCosts, int64(len(cents)))
+		case netCents != 0: // The baskets that remain after one removal may net to zero.
+			removalCosts = append(removalCosts, 1)
+		}
+	}
+	slices.Sort(removalCosts)
+	for len(removalCosts) > 0 && removalCosts[0] <= removedCount {
+		removalCosts, removedCount = removalCosts[1:], removedCount-removalCosts[0]
+	}
+	return len(removalCosts)
+}
+
+// listBasketCents returns, by identified buyer, the cents of each uncancelled sale that isListed selects.
+func (e *engine) listBasketCents(isListed func(sale *link.Record) bool) (map[basket.Shopper][]int64, error) {
 	type purchase struct {
 		buyer basket.Shopper
 		cents int64
@@ -105,19 +141,17 @@ func (e *engine) countHourBuyers(day cell.Day, slot cell.Slot) (int, error) {
 	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *link.Record) error {
 		if r.Kind == link.KindCancellation {
 			delete(purchases, r.SaleSequence)
-		} else if r.Kind == link.KindSale && r.Day == day && r.Slot == slot {
+		} else if r.Kind == link.KindSale && isListed(r) {
 			purchases[r.Sequence] = purchase{e.resolveBuyer(r), r.SumLines().Cents}
 		}
 		return nil
 	})
-	centsByBuyer := map[basket.Shopper]int64{}
+	basketCents := map[basket.Shopper][]int64{}
 	for _, p := range purchases {
-		centsByBuyer[p.buyer] += p.cents
+		basketCents[p.buyer] = append(basketCents[p.buyer], p.cents)
 	}
-	maps.DeleteFunc(centsByBuyer, func(buyer basket.Shopper, cents int64) bool {
-		return buyer == basket.Anonymous || cents == 0
-	})
-	return len(centsByBuyer), err
+	delete(basketCents, basket.Anonymous)
+	return basketCents, err
 }
 
 // addToReserve precedes a correction of the sales of day. If an earlier one has left, it took a part of the reserve.
@@ -142,20 +176,27 @@ func (e *engine) listLostReserveHours() (hourStarts []int64) {
 	return hourStarts
 }
 
-// listReplayedReserves returns the days whose pending correction includes their whole reserve.
-func (e *engine) listReplayedReserves() []cell.Day {
-	if e.catalog.Privacy.EarlierMinShoppers != 0 { // The reserve may be of a lower threshold.
-		return nil
+// listReplayedReserves returns the final days whose pending correction has the sales of k buyers.
+func (e *engine) listReplayedReserves(isFinal func(cell.Day) bool) (days []cell.Day) {
+	for day := range e.state.Recovery.UnallocatedDays.iterateDays {
+		if e.buffer.HasSalesCorrection(day) && e.state.Recovery.IsProven(day) && isFinal(day) && e.hasEnoughBuyers(day) {
+			days = append(days, day)
+		}
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.state.Recovery.Reserves)), func(day cell.Day) bool {
-		if !e.state.Recovery.IsProven(day) || !e.buffer.HasSalesCorrection(day) {
-			return true
-		}
-		reserve := e.state.Recovery.Reserves[day]
-		if !reserve.HasCancellation {
-			return false
-		}
-		buyerCount, err := e.countHourBuyers(day, reserve.Slot) // After an error, the correction waits for other shoppers.
-		return err != nil || buyerCount < e.catalog.Privacy.MinShoppers
-	})
+	return days
+}
+
+// hasEnoughBuyers reports whether the pending correction of day, which is proven, has k buyers.
+func (e *engine) hasEnoughBuyers(day cell.Day) bool {
+	reserve, found := e.state.Recovery.Reserves[day]
+	if found && !reserve.HasCancellation && e.catalog.Privacy.EarlierMinShoppers == 0 { // Its threshold was no lower.
+		return true
+	}
+	// An earlier correction that cancelled a sale has lowered the footfall of a day cell, so the count alone can be high.
+	minShoppers := e.catalog.Privacy.MinShoppers
+	if e.buffer.GetCorrectionFootfall(day) < int64(minShoppers) {
+		return false
+	}
+	buyerCount, err := e.countUnreleasedBuyers(day) // After an error, the correction waits for other shoppers.
+	return err == nil && buyerCount >= minShoppers
 }

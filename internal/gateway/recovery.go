@@ -161,7 +161,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.catalog.CorrectionWindowDays)
 	e.applyCorrections(corrections)
 	e.needsCheckpoint = e.needsCheckpoint || hasChanged
-	e.buffer.SetReplayedReserves(e.listReplayedReserves())
+	e.buffer.SetReplayedReserves(e.listReplayedReserves(isFinal))
 }
 
 // isPartlyDeleted reports whether a transaction of day has left the log or the rejected list since the adoption.

@@ -3,15 +3,10 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // No aggregator gives the standby the right time.
 func TestFailbackFromAnUncheckedSlowStandbyPostsNothingLate(t *testing.T) {
-	if knownbug.ExpectFailure(t, `days are posted late`) {
-		return
-	}
 	s := newSyncedLaneStore(t)
 	s.tradeInBothLanes(oneDay + 12*time.Hour)
 	s.syncAsNewProcess()

@@ -1,6 +1,6 @@
 # Takeovers post timely sales late
 
-**Open.** No sale is lost or doubled, and both days are listed as `posted_late`.
+No sale was lost or doubled, and both days were listed as `posted_late`.
 
 - **Found by** `storesum bench store-failover`. [An earlier study](../decisions/takeover-flags.md#late-postings) had read one checkpoint.
 - **Method.** A build that logged each adoption, correction, discarded reserve and failed close ran seed 7101 with 200 faults, on five overloaded cores.
@@ -23,9 +23,19 @@
 
 The benchmark has about 15 faults a day, so nearly every day has such a takeover. A real store needs only one, between its last shoppers and the close.
 
-## Not built
+## Fix
 
-- Count the log's buyers in the hours without a cell, and subtract the day cell's footfall. If `k` remain, the correction has them, and can leave alone. This needs the rank tests of the privacy properties, with retracted cells and postings.
-- Carry a correction in mid-day, by moving an hour's smallest part into the day cell. That bounds what a later takeover can move, and costs that part's hour and category.
+The correction of a proven day now also leaves alone if the log shows `k` buyers in it. The gateway lists the baskets of the hours without a cell. Such a basket has left only if a day cell has its footfall,
+so it removes that many baskets in the way that removes the most buyers, and counts the rest. This replaces the recount of one reserved hour, which needed a day cell without sales.
 
-**Test.** `gateway.TestTakeoverAfterTradingPostsNoBusyHourLate`, marked as expected to fail. One void there moves 49 of 121 baskets. Without the void, none moves.
+- The count reads the current day cells of every day that postings join, so an earlier correction counts as released wherever it went.
+- A correction that cancels a released sale lowers that footfall. So the pending correction must have `k` baskets too.
+- **Failed first.** Subtracting the footfall from the number of buyers left nobody where the same 20 shoppers bought in each hour, as in [the slow standby's test](unchecked-slow-standby-posts-late.md).
+
+**Cost.** One scan of the log at the close of a day with such a correction, and at each later release until the correction leaves. The benchmark was not run again.
+
+**What is still posted late.** A correction without a whole reserve, if the day cell has so many baskets that it could hold nearly all identified buyers of those hours. A history in which it does has the same cells and the same log, and its correction would break the threshold.
+
+**Not built.** Carrying a correction in mid-day, by moving an hour's smallest part into the day cell. That bounds what a later takeover can move, and costs that part's hour and category.
+
+**Tests.** `gateway.TestTakeoverAfterTradingPostsNoBusyHourLate`, `gateway.TestCorrectionLeavesAloneOnlyWithEnoughUnreleasedBuyers`, `gateway.TestRemainingBuyersAreALowerBound`

@@ -48,6 +48,14 @@ func (b *Buffer) findCorrection(day cell.Day, isReturn bool) int {
 // HasSalesCorrection reports whether a correction of the sales of day is pending.
 func (b *Buffer) HasSalesCorrection(day cell.Day) bool { return b.findCorrection(day, false) >= 0 }
 
+// GetCorrectionFootfall returns the footfall of the pending correction of the sales of day, or 0.
+func (b *Buffer) GetCorrectionFootfall(day cell.Day) int64 {
+	if index := b.findCorrection(day, false); index >= 0 {
+		return b.others[index].footfall
+	}
+	return 0
+}
+
 // SetReplayedReserves sets the days whose pending corrections are known to include the sales of k shoppers. It applies
 // to the next run only.
 func (b *Buffer) SetReplayedReserves(days []cell.Day) { b.replayedReserves = days }
