@@ -98,6 +98,8 @@ func (e *engine) describeBalanceRecord(r, sale *link.Record) {
 		current.RemovePromptVoid(r.Day, amount, false)
 	case isPromptRefund && r.IsUndo:
 		current.RemovePromptVoid(r.Day, negated, true)
+	case isPromptRefund && amount == sale.SumLines() && linkStore{e}.WasRefunded(r, sale):
+		current.AddRefundedVoid(r.Day, amount)
 	case isPromptRefund && amount == sale.SumLines():
 		current.AddPromptVoid(r.Day, amount, true)
 	case r.Kind == link.KindSale:

@@ -198,6 +198,8 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 	current.MarkReleased(func(day cell.Day) bool {
 		return day < openDay && !inexactDays.contains(day) && !unrecordedDays.contains(day)
 	})
+	current.CurrentDays = e.state.Lanes.Judged.Days.subtract(listFlaggedDays(a.base))
+	current.CurrentDays.removeAll(slices.Concat(adopted.gaps[:]...))
 	inexactDays.addAll(slices.Concat(listFlaggedDays(a.base), adopted.gaps[wire.Gap_MISSING_LANE]))
 	for day := days.First; day <= days.Last; day++ {
 		if !e.isWholeDespiteQuarantine(day) {

@@ -35,6 +35,7 @@ func (e *engine) applyRecord(r *link.Record) error {
 	default:
 		e.addToFold(r, sale)
 	}
+	e.noteRefundedVoid(r, sale)
 	if r.Kind == link.KindVoid && sale != nil && sale.Day < r.Day {
 		e.state.Recovery.AddVoid(r.Day, sale.Day)
 	}

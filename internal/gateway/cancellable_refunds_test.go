@@ -10,20 +10,24 @@ import (
 )
 
 func TestCancellationDoesNotStandForAckedRefundsThatNoOutboxHas(t *testing.T) {
-	checkReturnsBesideACancellation(t, 5000, 1)
-	checkReturnsBesideACancellation(t, 1200, 1)
+	checkReturnsBesideACancellation(t, 5000, 1, 0)
+	checkReturnsBesideACancellation(t, 1200, 1, 0)
 }
 
 func TestEqualCancellationDoesNotStandForAckedRefunds(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the net sales are 16000 cents and isFlagged\(1\)=false`) {
+	checkReturnsBesideACancellation(t, 1200, 12, 0)
+}
+
+func TestEqualCancellationBesideNewSalesDoesNotStandForAckedRefunds(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the net sales are 18000 cents and isFlagged\(1\)=false`) {
 		return
 	}
-	checkReturnsBesideACancellation(t, 1200, 12)
+	checkReturnsBesideACancellation(t, 1200, 12, 20)
 }
 
 // An earlier release marked no import, so the returns are sent through a lane, which then forgets them. The takeover
 // precedes the close of their day.
-func checkReturnsBesideACancellation(t *testing.T, cents, units int64) {
+func checkReturnsBesideACancellation(t *testing.T, cents, units, newSaleCount int64) {
 	t.Helper()
 	s := newSyncedLaneStore(t)
 	const saleTime = oneDay + 11*time.Hour
@@ -39,12 +43,13 @@ func checkReturnsBesideACancellation(t *testing.T, cents, units int64) {
 		t.Fatalf("the acked refunds are %d cents, expected 1200", cents)
 	}
 	s.a.lines = slices.Concat(retained, s.a.lines[len(retained)+len(returns):])
+	s.b.lines = append(s.b.lines, newSales("new", int(newSaleCount), saleTime)...)
 
 	s.takeOverAt(oneDay + 14*time.Hour)
 	s.tradeInBothLanes(2*oneDay + 9*time.Hour)
 	s.settle()
 	s.syncAsNewProcess()
-	const expectedNetCents = 4*2*2000 - 1200
+	expectedNetCents := 4*2*2000 - 1200 + 100*newSaleCount
 	totals := s.sumCentral(cell.ViewPartition)
 	if netCents := totals.SalesCents - totals.RefundCents; netCents != expectedNetCents && !s.isFlagged(1) {
 		t.Errorf("the net sales are %d cents and isFlagged(1)=false, expected %d or a flag", netCents, expectedNetCents)

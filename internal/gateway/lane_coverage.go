@@ -31,6 +31,7 @@ type laneState struct {
 	// MalformedTimes has, by the hash of an id, the latest confirmation of a malformed line that preceded the id's owner,
 	// in Unix seconds.
 	MalformedTimes map[uint64]int64 `json:"malformed_times,omitempty"`
+	Verdicts       sharedVerdicts   `json:"verdicts,omitzero"`
 	// ClearedThrough has, for each day that was cleared before its end, the time that was released by then, in Unix
 	// seconds. The lanes must report the rest of that day.
 	ClearedThrough map[cell.Day]int64 `json:"cleared_through,omitempty"`

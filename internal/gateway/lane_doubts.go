@@ -5,14 +5,15 @@ package gateway
 // of date can only add a flag. See docs/internals/formats/gateway-checkpoint.md.
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/lane"
-	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -75,11 +76,13 @@ func encodeDoubts(d doubts) string {
 	return base64.RawURLEncoding.EncodeToString(output)
 }
 
+// decodeDoubts reads the part of text before verdictSeparator.
 func decodeDoubts(text string) (d doubts, _ error) {
-	if text == "" {
+	encodedDays, _, _ := strings.Cut(text, verdictSeparator)
+	if encodedDays == "" {
 		return d, nil
 	}
-	input, err := base64.RawURLEncoding.DecodeString(text)
+	input, err := base64.RawURLEncoding.DecodeString(encodedDays)
 	decoder := encoding.NewDecoder(input)
 	decoder.Check(decoder.ReadUvarint() == doubtsFormat, "the format is unknown")
 	d.Epoch, d.Version = decoder.ReadUvarint(), decoder.ReadUvarint()
@@ -92,7 +95,7 @@ func decodeDoubts(text string) (d doubts, _ error) {
 		}
 	}
 	if err != nil || !decoder.IsComplete() {
-		return doubts{}, refusal.New(refusal.Invalid, "doubts is %.80q; expected the doubts of a gateway's reply", text)
+		return doubts{}, newDoubtsRefusal(text)
 	}
 	return d, nil
 }
@@ -139,12 +142,14 @@ func (g *Gateway) inheritDoubts(header lane.Header) error {
 	if header.Doubts == "" || g.hasExchanged(header) {
 		return nil
 	}
-	received, err := decodeDoubts(header.Doubts)
-	if err != nil {
+	received, doubtsErr := decodeDoubts(header.Doubts)
+	verdicts, verdictsErr := decodeVerdicts(header.Doubts)
+	if err := cmp.Or(doubtsErr, verdictsErr); err != nil {
 		return err
 	}
-	_, err = g.updateState(func(e *engine) error {
-		e.needsCheckpoint = e.state.Lanes.addInherited(received) || e.needsCheckpoint
+	_, err := g.updateState(func(e *engine) error {
+		hasNewVerdict := e.state.Lanes.Verdicts.addVerdicts(verdicts)
+		e.needsCheckpoint = e.state.Lanes.addInherited(received) || hasNewVerdict || e.needsCheckpoint
 		return nil
 	})
 	return err

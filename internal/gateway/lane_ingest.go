@@ -90,7 +90,7 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		e.uncoverSignOff(lanes.Cursors[header.Lane], cursor, reading.getLatest())
 		changed := laneCursors{Cursors: map[string]lane.Cursor{header.Lane: cursor}, ReplayStart: lanes.ReplayStart}
 		lanes.addInherited(member.lane.doubts)
-		ownDoubts = e.encodeOwnDoubts()
+		ownDoubts = e.appendOwnVerdicts(e.encodeOwnDoubts())
 		if exchange := (doubtExchange{header.Doubts, ownDoubts}); exchange != lanes.Exchanges[header.Lane] {
 			changed.Exchanges = map[string]doubtExchange{header.Lane: exchange}
 		}

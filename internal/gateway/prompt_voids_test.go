@@ -26,6 +26,13 @@ func TestTakeoverKeepsARefundedVoidBesideNewSalesAndRefunds(t *testing.T) {
 // requireBookingAfterTakeover requires that a takeover adds only late to a day with cancelling and refunding voids.
 func requireBookingAfterTakeover(t *testing.T, late ...simulate.Transaction) {
 	t.Helper()
+	requireBookingAfterReplay(t, true, late)
+	requireBookingAfterReplay(t, false, late)
+}
+
+// requireBookingAfterReplay is requireBookingAfterTakeover for outboxes that save the voids' bookings, or do not.
+func requireBookingAfterReplay(t *testing.T, hasVerdicts bool, late []simulate.Transaction) {
+	t.Helper()
 	s := newSyncedLaneStore(t)
 	voidSale := func(id string) simulate.Transaction { return newVoid("void-"+id, id, voidedSaleTime) }
 	s.a.lines = append(s.a.lines, newPricedSales("voided", 6, voidedSaleTime, 300)...)
@@ -42,6 +49,9 @@ func requireBookingAfterTakeover(t *testing.T, late ...simulate.Transaction) {
 	}
 	s.b.lines = append(s.b.lines, late...)
 	expected.Add(sumTransactions(late))
+	if !hasVerdicts {
+		s.discardDoubts()
+	}
 
 	s.takeOverAt(2*oneDay + 12*time.Hour)
 	s.reportUntil(3*oneDay+9*time.Hour, s.a, s.b)

@@ -11,32 +11,39 @@ import (
 )
 
 func TestTakeoverKeepsARefundedVoidBesideManyNewRefunds(t *testing.T) {
+	requireBookingBesideReturns(t, true, 140)
+}
+
+// The new refunds are lower than the refunded voids, so a cancellation would lower the acked refunds.
+func TestTakeoverAddsManySmallRefundsBesideARefundedVoid(t *testing.T) {
+	requireBookingBesideReturns(t, true, 40)
+}
+
+func TestReplayWithoutVerdictsKeepsARefundedVoidBesideManyNewRefunds(t *testing.T) {
 	if knownbug.ExpectFailure(t, `SalesCents:21807 .*RefundCents:1746 .* after the takeover, expected .SalesCents:22411`) {
 		return
 	}
-	requireBookingBesideReturns(t, 140)
+	requireBookingBesideReturns(t, false, 140)
 }
 
-// The new refunds are lower than the refunded voids, so the search runs, and ends at its limit of steps.
-func TestTakeoverAddsManySmallRefundsBesideARefundedVoid(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 1..1"`) {
-		return
-	}
-	requireBookingBesideReturns(t, 40)
-}
-
-// requireBookingBesideReturns is requireBookingAfterTakeover for 12 late sales, and 12 returns of minCents or more.
-func requireBookingBesideReturns(t *testing.T, minCents int64) {
+// requireBookingBesideReturns is requireBookingAfterReplay for 12 late sales, and 12 returns of minCents or more.
+func requireBookingBesideReturns(t *testing.T, hasVerdicts bool, minCents int64) {
 	t.Helper()
 	late := newSales("late", 12, voidedSaleTime)
 	for index := range int64(12) {
 		late = append(late, newReturn(fmt.Sprint("return-", index), "", voidedSaleTime, minCents+index))
 	}
-	requireBookingAfterTakeover(t, late...)
+	requireBookingAfterReplay(t, hasVerdicts, late)
 }
 
 // The first failback archives the deleted day, which has a refunded void, and its replay cancels that sale instead.
 func TestSecondFailbackKeepsAnArchivedDayWithARefundedVoid(t *testing.T) {
+	requireArchivedDayAfterFailbacks(t, true)
+	requireArchivedDayAfterFailbacks(t, false)
+}
+
+func requireArchivedDayAfterFailbacks(t *testing.T, hasVerdicts bool) {
+	t.Helper()
 	s := newLaneStore(t)
 	s.setCorrectionWindow(4)
 	for day := range time.Duration(8) {
@@ -51,6 +58,11 @@ func TestSecondFailbackKeepsAnArchivedDayWithARefundedVoid(t *testing.T) {
 	expected := s.sumCentralDay(1)
 	if expected[cell.RefundCents] != 100 {
 		t.Fatalf("day 1 has %v before the takeovers, expected refunds of 100 cents", expected)
+	}
+	if !hasVerdicts {
+		s.discardDoubts()
+		s.engine.state.Lanes.Verdicts = sharedVerdicts{}
+		s.settle()
 	}
 	for _, failbackDay := range []time.Duration{8, 22} { // The second follows the replay period of day 1.
 		standby, day := s.disk.CopyFiles(), s.clock.now.Sub(testStart)/oneDay+1

@@ -27,6 +27,8 @@ type recovery struct {
 	Horizon  int64    `json:"horizon,omitempty"`
 	// SaleDays are the days of which they can hold a sale. One of any other day keeps its shopper, and so its day.
 	SaleDays daySet `json:"sale_days,omitempty"`
+	// CurrentDays have lanes, and had no gap and no flag in the adopted version. They need not have ended.
+	CurrentDays daySet `json:"current_days,omitempty"`
 	// UnreleasedSlots has, for some of SaleDays, a bit for each hour of which they hold no sale.
 	UnreleasedSlots map[cell.Day]uint64 `json:"unreleased_slots,omitempty"`
 	// UnmatchedSales counts the sales of the adopted hourly cells that the log lacks, on days with lanes.
@@ -151,6 +153,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			HasTotals:    e.state.ControlTotals[day].canVerify(),
 			IsCleared:    e.isAcceptedByClearing(day),
 			IsCovered:    e.state.Lanes.CoveredDays.contains(day),
+			WasCurrent:   e.state.Recovery.CurrentDays.contains(day),
 			SaleCount:    received.countSales(),
 			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
 			IsFinal:      isFinal(day), IsDeleted: e.isPartlyDeleted(day),

@@ -101,7 +101,7 @@ func (e *engine) upgradeState() error {
 		e.markDroppedQuarantine()
 	}
 	e.state.Version, e.needsCheckpoint = stateVersion, true
-	return e.upgradeOrigins()
+	return errors.Join(e.upgradeVerdicts(), e.upgradeOrigins())
 }
 
 // upgradeTransactionCounts adds the counts that the daily totals before version 7 lack.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -17,25 +16,36 @@ import (
 type voidedDay struct {
 	refundedCents                  []int64
 	cancellationCount, returnCount int
-	hasNewReturn                   bool
+	// lacksVerdicts is set if the outboxes have not saved the booking of the voids.
+	hasNewReturn, lacksVerdicts bool
 }
 
 func TestTakeoverKeepsADayWithRefundedVoidsExact(t *testing.T) {
 	for name, day := range map[string]voidedDay{
 		"free sale":          {refundedCents: []int64{5000, 0}, hasNewReturn: true},
 		"negative sale":      {refundedCents: []int64{5000, -300}, hasNewReturn: true},
-		"many returns":       {[]int64{5003, 7011, 9029}, 10, 200, false},
-		"many cancellations": {[]int64{5003, 7011, 9029}, 170, 200, false},
+		"many returns":       {[]int64{5003, 7011, 9029}, 10, 200, false, false},
+		"many cancellations": {[]int64{5003, 7011, 9029}, 170, 200, false, false},
 	} {
-		t.Run(name, func(t *testing.T) { requireExactTakeover(t, day) })
+		t.Run(name, func(t *testing.T) {
+			requireExactTakeover(t, day)
+			day.lacksVerdicts = true
+			requireExactTakeover(t, day)
+		})
 	}
 }
 
 func TestTakeoverKeepsABusyDayWithManyRefundedVoidsExact(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 1..1"`) {
-		return
+	requireExactTakeover(t, voidedDay{[]int64{5003, 7011, 9029, 11047}, 150, 0, false, false})
+	requireExactTakeover(t, voidedDay{[]int64{5003, 7011, 9029, 11047}, 150, 200, true, false})
+}
+
+func TestTakeoverFindsManyRefundedVoidsWithoutTheirVerdicts(t *testing.T) {
+	for _, refundedCents := range [][]int64{
+		{5003, 7011, 9029, 11047}, {503, 611, 629, 747, 755, 790}, {40, 90, 520, 611, 700, 1300, 1999, 2500, 4100, 9000},
+	} {
+		requireExactTakeover(t, voidedDay{refundedCents, 300, 50, false, true})
 	}
-	requireExactTakeover(t, voidedDay{[]int64{5003, 7011, 9029, 11047}, 150, 0, false})
 }
 
 func requireExactTakeover(t *testing.T, day voidedDay) {
@@ -64,6 +74,9 @@ func requireExactTakeover(t *testing.T, day voidedDay) {
 	if day.hasNewReturn {
 		s.b.lines = append(s.b.lines, newReturn("new", "", voidedSaleTime, 40))
 		expected.Add(sumTransactions(s.b.lines[len(s.b.lines)-1:]))
+	}
+	if day.lacksVerdicts {
+		s.discardDoubts()
 	}
 
 	s.takeOverAt(2*oneDay + 12*time.Hour)
@@ -126,9 +139,6 @@ func TestSecondDeliveryOfAMalformedLineIsNoConflictOfItsCorrection(t *testing.T)
 
 // The lanes had not copied each other's lines, so a replay does not have their order.
 func TestReplayOfACorrectionBeforeItsMalformedLineIsNoConflict(t *testing.T) {
-	if knownbug.ExpectFailure(t, "belongs to several transactions") {
-		return
-	}
 	const saleTime = oneDay + 10*time.Hour + 30*time.Minute
 	s := newSyncedLaneStore(t)
 	s.confirmInRelay(s.b, s.b, saleTime, newMalformedSale("shared"))

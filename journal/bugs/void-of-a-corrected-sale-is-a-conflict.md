@@ -6,5 +6,5 @@
 - **Fix.** The checkpoint has the confirmation time of each malformed line whose id had no owner. A line of that id with no later confirmation is no conflict.
 - **Considered and rejected.** Removing the conflict when a duplicate of the owner resolves the entry: after a true reuse, the peer's copy of the owner would do that, and the void would refund the wrong sale. Comparing with the owner's time: a sale precedes the confirmation in both cases.
 - **Cost.** A checkpoint for each batch with such a new line, and up to 16,384 times in it for the length of a replay.
-- **Still open.** A correction through another lane that has no copy of the malformed line can be replayed first. The log lacks the owner's confirmation time, which would order the two. The void is rejected with a flag, and a return replaces it.
-- **Tests.** `gateway.TestSecondDeliveryOfAMalformedLineIsNoConflictOfItsCorrection`; for the open case, `gateway.TestReplayOfACorrectionBeforeItsMalformedLineIsNoConflict`
+- **Second fix.** A correction through another lane that has no copy of the malformed line can be replayed first, and the log lacks the owner's confirmation time. [The outboxes now keep that verdict](../decisions/outboxes-keep-verdicts.md). Only a first delivery sets it, since a replay can also bring a true reuse before its owner.
+- **Tests.** `gateway.TestSecondDeliveryOfAMalformedLineIsNoConflictOfItsCorrection`, `gateway.TestReplayOfACorrectionBeforeItsMalformedLineIsNoConflict`

@@ -19,3 +19,5 @@ A day that gains both sales and refunds in the recovery has no equal sum. The se
 Among many terms some subset matches by chance, and would rebook voids in ordinary takeovers. So with over 14 terms it runs only if the day's sales or refunds would otherwise fall.
 
 Not solved: such a larger day whose late sales and late refunds both exceed its refunded voids, and one with more rebooked voids than the search reaches. Those get the booking of the replay, which is a right answer too.
+
+The search is now only for voids whose booking [no outbox has saved](outboxes-keep-verdicts.md).

@@ -19,6 +19,8 @@ type DayFacts struct {
 	IsCleared bool
 	// IsCovered is set if every lane has reported the whole day.
 	IsCovered bool
+	// WasCurrent is set if the adopted version had every lane's lines of the day so far, and no doubt about it.
+	WasCurrent bool
 	// SaleCount counts the log's sales, including the cancelled ones.
 	SaleCount int64
 	// IsFinal is set if the day's refunds can leave in this release.

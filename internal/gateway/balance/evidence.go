@@ -119,14 +119,15 @@ func (r *reconciliation) findShortfall(g *group) Shortfall {
 	saleCount, paidCents := g.MinSaleCount, g.UnmatchedPaidCents
 	sales := basket.Amount{Cents: max(g.UnmatchedSales.Cents, 0), Units: max(g.UnmatchedSales.Units, 0)}
 	// If the cells had every lane's sales and the log has the same, they booked no cancellation as a refund.
-	hasSameSales, hasUnknownRefund := g.WasReleased && g.Excess.SelectSales() == Amounts{}, false
+	hasSameSales, hasUnknownRefund := g.Excess.SelectSales() == Amounts{}, false
 	for _, day := range g.Days {
 		facts := r.getFacts(day)
 		saleCount -= facts.SaleCount
 		if facts.HasTotals { // An export can count units in another way than the till.
 			sales.Units = 0
 		}
-		hasSameSales, hasUnknownRefund = hasSameSales && facts.IsCovered, hasUnknownRefund || facts.HasUnlinkedVoid
+		hasSameSales = hasSameSales && (g.WasReleased && facts.IsCovered || facts.WasCurrent)
+		hasUnknownRefund = hasUnknownRefund || facts.HasUnlinkedVoid
 	}
 	switch {
 	case hasUnknownRefund: // No correction of the refunds paid leaves while that void awaits its original.
@@ -150,6 +151,12 @@ func (r *reconciliation) needsRefundedVoids(g *group) bool {
 // void is refunded whole, so a larger one explains no smaller amount. A search is bounded, so it tries the voids alone
 // first.
 func (g *group) hasRefundedVoids() bool {
+	if g.Excess.Sales == g.Excess.Paid { // The footfall then gives the number of voids, which shortens the search.
+		_, rebookings := g.listRebookings()
+		if _, found := findVoidSubset(g.Excess, rebookings, Amounts.SelectSales); found {
+			return true
+		}
+	}
 	var terms []Amounts
 	for _, amount := range g.CancellableAmounts {
 		terms = append(terms, Amounts{Paid: amount})

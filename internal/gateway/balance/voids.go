@@ -1,10 +1,11 @@
 package balance
 
 // A void that is dated before its sale's hour closes is a cancellation or a refund, depending on whether a release came
-// between the two. Both are right, and the net sales are equal. The log of a replay cannot know which the adopted cells
-// have, so the ledger books each such void as the sums of those cells show.
+// between the two. Both are right, and the net sales are equal. A replay repeats that booking if an outbox has
+// saved it. The ledger books any other such void as the sums of the adopted cells show.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -23,6 +24,8 @@ type promptVoid struct {
 	// IsRefund is its booking in the log, and IsRebooked is set if the balance has the other.
 	IsRefund   bool `json:"is_refund,omitempty"`
 	IsRebooked bool `json:"is_rebooked,omitempty"`
+	// HasVerdict is set if some gateway has booked it as the log does.
+	HasVerdict bool `json:"has_verdict,omitempty"`
 }
 
 // getRebooking returns what the other booking adds to that of the log.
@@ -38,6 +41,12 @@ func (v promptVoid) getRebooking() Amounts {
 func (l *Ledger) AddPromptVoid(day cell.Day, amount basket.Amount, isRefund bool) {
 	g := l.ensureGroup(day)
 	g.PromptVoids = append(g.PromptVoids, promptVoid{Amount: amount, IsRefund: isRefund})
+}
+
+// AddRefundedVoid is AddPromptVoid for a refund that repeats the booking of an earlier gateway.
+func (l *Ledger) AddRefundedVoid(day cell.Day, amount basket.Amount) {
+	g := l.ensureGroup(day)
+	g.PromptVoids = append(g.PromptVoids, promptVoid{Amount: amount, IsRefund: true, HasVerdict: true})
 }
 
 // RemovePromptVoid follows AddEffect for the undo of such a void.
@@ -70,16 +79,24 @@ func (g *group) sumRebookedRefunds() (sum Amounts) {
 	return sum
 }
 
+// listRebookings returns the voids that may have the other booking, as indexes and as what that adds. A verdict can be
+// that of a gateway whose cells were never saved, but only equal net sales outweigh it: a new sale can equal a void.
+func (g *group) listRebookings() (voidIndexes []int, rebookings []Amounts) {
+	for index, void := range g.PromptVoids {
+		if !void.HasVerdict || g.Excess.Sales == g.Excess.Paid {
+			voidIndexes, rebookings = append(voidIndexes, index), append(rebookings, void.getRebooking())
+		}
+	}
+	return voidIndexes, rebookings
+}
+
 // rebookVoids selects the voids whose other booking makes the log's sales equal the adopted ones or, once the log is
 // whole, its refunds paid apart from some new ones. If no sum shows them, the selection stays.
 func (r *reconciliation) rebookVoids(g *group) {
 	if len(g.PromptVoids) == 0 || r.findShortfall(g).SaleCount > 0 {
 		return
 	}
-	rebookings := make([]Amounts, len(g.PromptVoids))
-	for index, void := range g.PromptVoids {
-		rebookings[index] = void.getRebooking()
-	}
+	voidIndexes, rebookings := g.listRebookings()
 	indexes, found := findVoidSubset(g.Excess, rebookings, Amounts.SelectSales)
 	paid := g.Excess.selectPaid()
 	for _, index := range indexes {
@@ -97,7 +114,7 @@ func (r *reconciliation) rebookVoids(g *group) {
 		indexes, found = g.findRebookingsBesideRefunds(rebookings)
 	}
 	for index, void := range g.PromptVoids {
-		if isRebooked := slices.Contains(indexes, index); found && isRebooked != void.IsRebooked {
+		if isRebooked := slices.Contains(indexes, slices.Index(voidIndexes, index)); found && isRebooked != void.IsRebooked {
 			g.setRebooked(index, isRebooked)
 			r.hasChanged = true
 		}
@@ -120,25 +137,43 @@ func (g *group) findRebookingsBesideRefunds(rebookings []Amounts) (indexes []int
 	return findZeroSubset(g.Excess, terms, Amounts.selectPaid)
 }
 
-// findVoidSubset is findZeroSubset for voids alone, of which it finds one more: it looks up the last by its amounts.
+// findVoidSubset is findZeroSubset for voids alone, of which it finds larger subsets. It tries them by descending cents,
+// leaves out each branch whose cents or footfall cannot reach zero, and looks up the last term by its amounts.
 func findVoidSubset(start Amounts, terms []Amounts, selectMeasures func(Amounts) Amounts) (indexes []int, found bool) {
 	indexes, found = findZeroSubset(start, terms, selectMeasures)
 	if found || len(terms) <= maxExhaustiveTermCount {
 		return indexes, found
 	}
-	lastIndexes := map[Amounts]int{}
-	for index, term := range terms {
-		lastIndexes[selectMeasures(Amounts{}.Subtract(term))] = index
+	getCents := func(a Amounts) int64 { return selectMeasures(a).Sales.Cents + selectMeasures(a).Paid.Cents }
+	order := make([]int, len(terms))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(getCents(terms[b]), getCents(terms[a])) })
+	sorted, prefixCents, lastPositions := make([]Amounts, len(terms)), make([]int64, len(terms)+1), map[Amounts]int{}
+	for position, index := range order {
+		sorted[position], prefixCents[position+1] = terms[index], prefixCents[position]+getCents(terms[index])
+		lastPositions[selectMeasures(Amounts{}.Subtract(terms[index]))] = position
 	}
 	var last int
-	indexes, found = searchSubsets(start, terms, func(sum Amounts, next int) bool {
-		last = lastIndexes[selectMeasures(sum)] // A missing key gives 0, which precedes next.
-		return last >= next
+	positions, found := searchSubsets(start, sorted, func(sum Amounts, next, missingCount int) bool {
+		if missingCount == 0 {
+			last = lastPositions[selectMeasures(sum)] // A missing key gives 0, which precedes next.
+			return last >= next
+		}
+		count, cents, footfall := missingCount+1, -getCents(sum), selectMeasures(sum).Footfall
+		return next+count <= len(terms) && max(footfall, -footfall) <= int64(count) &&
+			cents <= prefixCents[next+count]-prefixCents[next] &&
+			cents >= prefixCents[len(terms)]-prefixCents[len(terms)-count]
 	})
-	if found {
-		indexes = append(indexes, last)
+	if !found {
+		return nil, false
 	}
-	return indexes, found
+	indexes = nil
+	for _, position := range append(positions, last) {
+		indexes = append(indexes, order[position])
+	}
+	return indexes, true
 }
 
 // findZeroSubset returns the indexes of terms that, with start, sum to zero in the measures that selectMeasures keeps.
@@ -154,17 +189,22 @@ func findZeroSubset(start Amounts, terms []Amounts, selectMeasures func(Amounts)
 	} else if isZero(total) {
 		return indexes, true
 	}
-	return searchSubsets(start, terms, func(sum Amounts, _ int) bool { return isZero(sum) })
+	return searchSubsets(start, terms, func(sum Amounts, _, missingCount int) bool {
+		return missingCount > 0 || isZero(sum)
+	})
 }
 
-// searchSubsets returns the indexes of a smallest proper subset of terms that isMatch accepts. sum includes start, and
-// next follows the subset's highest index.
+// searchSubsets returns the indexes of a smallest proper subset of terms that mayMatch accepts, as well as each of its
+// prefixes, which lack missingCount terms. sum includes start, and next follows the highest index so far.
 func searchSubsets(
-	start Amounts, terms []Amounts, isMatch func(sum Amounts, next int) bool,
+	start Amounts, terms []Amounts, mayMatch func(sum Amounts, next, missingCount int) bool,
 ) (indexes []int, found bool) {
 	stepCount := 0
 	var search func(sum Amounts, first, size int) bool
 	search = func(sum Amounts, first, size int) bool {
+		if !mayMatch(sum, first, size) {
+			return false
+		}
 		for index := first; size > 0 && index <= len(terms)-size && stepCount < maxSearchStepCount; index++ {
 			stepCount++
 			if search(sum.Add(terms[index]), index+1, size-1) {
@@ -172,7 +212,7 @@ func searchSubsets(
 				return true
 			}
 		}
-		return size == 0 && isMatch(sum, first)
+		return size == 0
 	}
 	for size := 1; size < len(terms) && !found; size++ {
 		found = search(start, 0, size)

@@ -247,7 +247,8 @@ func (l *Linker) IsPromptVoid(void, sale *Record) bool {
 
 // mayCancel reports whether void can cancel sale. Adopted cells hold no void after their horizon.
 func (l *Linker) mayCancel(void, sale *Record) bool {
-	return l.IsPromptVoid(void, sale) && (l.store.MayBeAdopted(void) || !l.store.MayBeAdopted(sale))
+	return l.IsPromptVoid(void, sale) && (l.store.MayBeAdopted(void) || !l.store.MayBeAdopted(sale)) &&
+		!l.store.WasRefunded(void, sale)
 }
 
 // buildUndo returns the record that reverses effect, a refund.
