@@ -31,7 +31,8 @@ func (e *engine) archiveDeletedDays(deleted dailyTotals) {
 		known.Paid = known.Paid.Subtract(totals.UnlinkedVoids)                  // Their originals may have been cancelled.
 		known.Paid = known.Paid.Subtract(e.state.Received[day].ReplacedReturns) // Both sums have them.
 		if known.Footfall > current.Archived[day].Footfall {
-			current.Archived[day] = archivedDay{known, totals.FirstSale, totals.countSales() + e.state.Received[day].countSales()}
+			saleCount := totals.countSales() + e.state.Received[day].countSales()
+			current.Archived[day] = archivedDay{known, totals.FirstSale, saleCount}
 		}
 	}
 }

@@ -1,8 +1,8 @@
 package gateway
 
-// A correction has no shoppers, so it cannot leave alone. But the correction from a whole log has each sale that is in no
-// cell. Those have k buyers if the adopted version lists a reserved hour, or if the log shows it for the hours without a
-// cell.
+// A correction has no shoppers, so it cannot leave alone. But the correction from a whole log has each sale that is in
+// no cell. Those have k buyers if the adopted version lists a reserved hour, or if the log shows it for the hours
+// without a cell.
 
 import (
 	"math"

@@ -54,8 +54,8 @@ func (e *engine) upgradeRecovery() {
 }
 
 // markDroppedQuarantine upgrades state version 8. An adopted version without a recovery from it is that of a restore
-// whose quarantine an earlier upgrade has dropped. Its days were deleted or adopted then, and are not known, so each such
-// day that has changed since that version counts as replayed.
+// whose quarantine an earlier upgrade has dropped. Its days were deleted or adopted then, and are not known, so each
+// such day that has changed since that version counts as replayed.
 func (e *engine) markDroppedQuarantine() {
 	current := &e.state.Recovery
 	if e.state.AdoptedVersion == 0 || current.Reason == wire.Gap_GATEWAY_REPLACED {

@@ -69,7 +69,8 @@ func (s *verdictSet) addKeys(keys ...verdictKey) (hasChanged bool) {
 }
 
 func (s *session) newVerdictKey(kind, id string, unixTime int64) verdictKey {
-	return verdictKey{s.getDay(unixTime), link.HashID(fmt.Sprint(kind, " ", unixTime, " ", id)) >> (64 - 8*verdictHashBytes)}
+	hash := link.HashID(fmt.Sprint(kind, " ", unixTime, " ", id))
+	return verdictKey{s.getDay(unixTime), hash >> (64 - 8*verdictHashBytes)}
 }
 
 // getVoidKey omits the suffix of a reused id, which depends on the order of arrival too.

@@ -137,8 +137,8 @@ func (g *group) findRebookingsBesideRefunds(rebookings []Amounts) (indexes []int
 	return findZeroSubset(g.Excess, terms, Amounts.selectPaid)
 }
 
-// findVoidSubset is findZeroSubset for voids alone, of which it finds larger subsets. It tries them by descending cents,
-// leaves out each branch whose cents or footfall cannot reach zero, and looks up the last term by its amounts.
+// findVoidSubset is findZeroSubset for voids alone, of which it finds larger subsets. It tries them by descending
+// cents, leaves out each branch whose cents or footfall cannot reach zero, and looks up the last term by its amounts.
 func findVoidSubset(start Amounts, terms []Amounts, selectMeasures func(Amounts) Amounts) (indexes []int, found bool) {
 	indexes, found = findZeroSubset(start, terms, selectMeasures)
 	if found || len(terms) <= maxExhaustiveTermCount {
