@@ -96,6 +96,13 @@ func prorateDay(daily, hourly, totals *model.Result) (hours []model.HourlyEstima
 			addedCents[key.hour] += float64(remainingCents[key.store]) * getWeight(row) / max(weightSums[key.store], 1)
 		}
 	}
+	var undividedCents int64
+	for store, cents := range remainingCents {
+		if weightSums[store] == 0 {
+			undividedCents += cents
+		}
+	}
+	deductRemainder(addedCents, ownCents, undividedCents)
 	// Rounding the running sum keeps the sum of the hours exact.
 	var runningCents float64
 	for _, hour := range slices.Sorted(maps.Keys(addedCents)) {
@@ -106,4 +113,17 @@ func prorateDay(daily, hourly, totals *model.Result) (hours []model.HourlyEstima
 		})
 	}
 	return hours
+}
+
+// deductRemainder takes the sum of the remainders of the stores that have no sales in an hour without a cell. If it is
+// negative, as after a coupon, it lowers every hour's estimate in proportion, so that they sum to the daily figure.
+func deductRemainder(addedCents map[string]float64, ownCents map[string]int64, undividedCents int64) {
+	getWeight := func(hour string) float64 { return max(float64(ownCents[hour])+addedCents[hour], 1) }
+	hours, weightSum := slices.Sorted(maps.Keys(addedCents)), 0.0
+	for _, hour := range hours {
+		weightSum += getWeight(hour)
+	}
+	for _, hour := range hours {
+		addedCents[hour] += float64(min(undividedCents, 0)) * getWeight(hour) / weightSum
+	}
 }
