@@ -3,10 +3,16 @@
 package feed_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 func TestTablesFollowRestoresAndScopes(t *testing.T) {
@@ -97,6 +103,52 @@ func TestExpiryDeletesHourlyRows(t *testing.T) {
 	f.requireRows(warehouses, firstDayWithHours, "N1 2025-10-27", "N2 2025-10-27", "S1 2025-10-27")
 	f.requireRows(warehouses, "SELECT store FROM category_hours WHERE day < '2025-10-27' AND is_exact")
 	f.requireRows(warehouses, dailySums, expected...)
+}
+
+// One aggregator is stopped while a low retention expires hours at the others, and returns after it is raised.
+func TestReplicaThatMissedALowRetentionExpiresTheSameHours(t *testing.T) {
+	t.Parallel()
+	_, postgres := startPostgres(t)
+	f := startFixture(t)
+	f.tradeHours(6*24, f.Gateways...)
+	f.waitUntilAcked(f.Gateways...)
+	backupDirectory := t.TempDir()
+	f.runCommand("backup", "--to", backupDirectory)
+	f.restoreAggregators(backupDirectory) // It writes segments, which expire without waiting for a checkpoint.
+	f.waitUntilAcked(f.Gateways...)
+	f.catchUp(postgres)
+	waitForExpiry := func(aggregators []*localcluster.Aggregator) {
+		for _, aggregator := range aggregators {
+			analyst := client.NewAnalyst([]string{aggregator.HTTPAddress}, f.AnalystToken)
+			defer analyst.Close()
+			for _, store := range f.Chain.Stores {
+				f.waitUntil(func() error {
+					_, err := analyst.Query(t.Context(), &client.Query{
+						From: "2025-10-26", To: "2025-10-26", GroupBy: []string{"hour"},
+						Filter: client.Filter{Store: []string{store.ID}},
+					})
+					if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.Code == "expired" {
+						return nil
+					}
+					return errors.Join(fmt.Errorf("%s has not expired the hours of %s", aggregator.ID, store.ID), err)
+				})
+			}
+		}
+	}
+	f.requireNoError(f.Aggregators[0].Stop())
+	f.Chain.CorrectionWindowDays, f.Chain.HourlyRetentionDays = 2, 3
+	f.requireNoError(f.ApplyChain(t.Context()))
+	waitForExpiry(f.Aggregators[1:])
+	f.Chain.HourlyRetentionDays = 400
+	f.requireNoError(f.ApplyChain(t.Context()))
+	f.requireNoError(f.Aggregators[0].Restart(t.Context()))
+	waitForExpiry(f.Aggregators)
+	for _, address := range f.ListHTTPAddresses() {
+		f.runCommand(append(slices.Clip(postgres.arguments), "--once", "--aggregator", address)...)
+		f.requireRows([]warehouse{postgres},
+			"SELECT store || ' ' || min(day) FROM store_hours WHERE hour IS NOT NULL GROUP BY store",
+			"N1 2025-10-27", "N2 2025-10-27", "S1 2025-10-27")
+	}
 }
 
 func TestFeedRefusesAnotherOwnersDestination(t *testing.T) {

@@ -160,10 +160,18 @@ func (f *fixture) publishCells(code int, changes map[cell.Key]cell.Values) {
 		Digest: cell.SumHashes(sortCells(store.cells)), Gaps: slices.Clone(store.gaps),
 		ReleasedThrough: f.getTime().Unix(), RecordingSince: (firstDay - store.importedDayCount).Time().Unix(),
 	}
-	f.requireNoError(errors.Join(f.db.Stage(&wire.Delta{
+	delta := &wire.Delta{
 		Store: chain.StoreCode(code), FromVersion: store.version - 1, Summary: summary,
 		Blocks: crdt.EncodeBlocks(sortCells(changes), store.version),
-	}), f.db.Sync()))
+	}
+	for _, block := range delta.Blocks { // An expired day takes no patch.
+		day := cell.Day(block.Day)
+		if _, block.Replace = f.GetSnapshot(chain.ShardCode(code)).FindExpiredDay(day, day); block.Replace {
+			isOtherDay := func(c cell.Cell) bool { return c.Day != day }
+			block.Cells = cell.AppendRows(nil, slices.DeleteFunc(sortCells(store.cells), isOtherDay))
+		}
+	}
+	f.requireNoError(errors.Join(f.db.Stage(delta), f.db.Sync()))
 	f.db.Publish([]crdt.StoreHead{{Store: chain.StoreCode(code), Head: crdt.GetHead(summary)}})
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -50,6 +51,55 @@ func TestHoursReturnWithARestoreUnderALongerRetention(t *testing.T) {
 	c.requireChanges() // A new consumer of that replica has the same rows.
 	c.catalog.HourlyRetentionDays = 400
 	c.requireChanges(formatKey("S0", 0), formatKey("S0", 1), formatKey("S1", 0), formatKey("S1", 1))
+}
+
+// setRetention edits the catalog in place, so the services keep their caches.
+func (f *fixture) setRetention(dayCount int) {
+	f.catalog.EarlierHourlyRetentionDays = min(dayCount, f.catalog.GetLowestRetentionDays())
+	f.catalog.HourlyRetentionDays = dayCount
+}
+
+// requireStoredHours requires that each store-day within the retention has expired if and only if it has in storage.
+func (c *consumer) requireStoredHours() {
+	c.t.Helper()
+	for code, store := range c.stores {
+		for key := range store.cells {
+			if key.Span > 0 || key.Day < c.today-1-cell.Day(c.catalog.HourlyRetentionDays) {
+				continue
+			}
+			isExpired, err := c.GetSnapshot(chain.ShardCode(code)).IsExpired(0, key.Day)
+			c.requireNoError(err)
+			name := formatKey(fmt.Sprint("S", code), int(key.Day-firstDay))
+			requireEqual(c.t, "hours_expired of "+name,
+				slices.Contains(c.days[name].Signals, model.SignalHoursExpired), isExpired)
+		}
+	}
+}
+
+func TestHistoryThatFollowsARaisedRetentionHasHours(t *testing.T) {
+	f := newFixture(t, 103)
+	f.requireNoError(f.db.Checkpoint())
+	f.setRetention(400)
+	c := f.newConsumer()
+	c.requireConvergence()
+	f.publishCells(1, map[cell.Key]cell.Values{{Day: firstDay - 5, Slot: 9}: buildSale(70)})
+	c.requireConvergence()
+	requireEqual(t, "the first hour of the history", c.days[formatKey("S1", -5)].Hours[0].Hour, "2024-12-27T09")
+	c.requireStoredHours()
+}
+
+func TestDayThatAnotherReplicaHasExpiredIsReplaced(t *testing.T) {
+	f := newFixture(t, 50)
+	f.setRetention(10)
+	f.setRetention(100)
+	c := f.newConsumer()
+	c.requireConvergence()
+	for _, dayIndex := range []cell.Day{0, 7} {
+		f.requireNoError(f.db.ExpireStoreDays(map[chain.ShardCode]storage.StoreDays{1: {firstDay + dayIndex: {1 << 1}}}))
+		c.requireConvergence()
+		requireEqual(t, "signals", c.days[formatKey("S1", int(dayIndex))].Signals, []string{model.SignalHoursExpired})
+		c.requireStoredHours()
+	}
 }
 
 // Both tiers return to a snapshot while the consumer is stopped, and the gateway then reuses the lost versions.
@@ -208,7 +258,12 @@ func TestConsumerConvergesAfterRandomChanges(t *testing.T) {
 			for step := range 120 {
 				code, day := random.IntN(2), f.today-cell.Day(random.IntN(90))
 				values := []cell.Values{{}, buildSale(1 + random.Int64N(900))}[random.IntN(2)]
-				switch store := &f.stores[code]; random.IntN(8) {
+				switch store := &f.stores[code]; random.IntN(10) {
+				case 8:
+					f.setRetention([]int{85, 92, 400}[random.IntN(3)])
+				case 9:
+					expired := storage.StoreDays{firstDay + cell.Day(random.IntN(5)): {1 << code}}
+					f.requireNoError(f.db.ExpireStoreDays(map[chain.ShardCode]storage.StoreDays{uint32(code): expired}))
 				case 0:
 					f.advanceDays(1)
 				case 1:
@@ -232,6 +287,7 @@ func TestConsumerConvergesAfterRandomChanges(t *testing.T) {
 				if step%15 == 14 {
 					c.pageBytes, f.isPeerUnresponsive = 0, false
 					c.requireConvergence()
+					c.requireStoredHours()
 				}
 			}
 		})

@@ -132,6 +132,9 @@ type stateInputs struct {
 	conflicts *replica.Conflicts
 	time      coverage.ChainTime
 	firstDay  cell.Day
+	// expiredEnd is that of the shard, and expiryCount that of its snapshot.
+	expiredEnd  cell.Day
+	expiryCount int
 }
 
 // cachedState lets a page skip an unchanged store without reading its days.
@@ -151,19 +154,18 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 		r.appendPlaceholders(store.ID, store.addPlaceholders(first, end), end)
 		return true, nil
 	}
-	inputs := stateInputs{r.snapshot.GetSummary(int(entry.IndexInShard)), r.conflicts, r.Time, r.FirstDay}
-	if cached := r.states[code].Load(); cached != nil && cached.inputs == inputs && len(store.Segments) == 1 {
-		state := cached.state
-		state.ExpiredEnd = r.expiredEnd
-		if reflect.DeepEqual(&state, &store.Segments[0].State) {
-			return true, nil
-		}
+	inputs := stateInputs{
+		r.snapshot.GetSummary(int(entry.IndexInShard)), r.conflicts, r.Time, r.FirstDay,
+		r.expiredEnd, r.snapshot.GetExpiryCount(),
+	}
+	if cached := r.states[code].Load(); cached != nil && cached.inputs == inputs && len(store.Segments) == 1 &&
+		reflect.DeepEqual(&cached.state, &store.Segments[0].State) {
+		return true, nil
 	}
 	h, err := r.readHistory(code, inputs.summary)
 	if err != nil {
 		return false, err
 	}
-	h.ExpiredEnd = r.expiredEnd
 	r.states[code].Store(&cachedState{inputs, h.storeState})
 	for index, day := range store.findChanges(h) {
 		if index > 0 && len(r.storeDays) >= 2*r.TargetBytes {
@@ -178,12 +180,9 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 	return true, nil
 }
 
-// findExpiredEnd returns the end of the days without hours. Each replica expires a day at one of its own checkpoints,
-// so the feed applies the merge policy of storage itself, and its rows do not depend on the replica that is read.
+// findExpiredEnd returns the end of the days that are past retention. Each replica expires a day at one of its own
+// checkpoints, so the feed applies the merge policy of storage itself, and its rows do not depend on the replica.
 func (r *shardReader) findExpiredEnd() (end cell.Day) {
-	if day, found := r.snapshot.FindExpiredDay(0, cell.MaxDay); found {
-		end = day + 1
-	}
 	if retentionDays := cell.Day(r.layout.Catalog.HourlyRetentionDays); retentionDays > 0 {
 		// A request for part of the chain has no median, so this is the shard's.
 		median := coverage.NewChainTime(time.Unix(r.Time.Clock, 0), r.statuses).Median
@@ -191,6 +190,30 @@ func (r *shardReader) findExpiredEnd() (end cell.Day) {
 		end = max(end, today-1-retentionDays)
 	}
 	return end
+}
+
+// readExpiry adds the store's days that have expired within the retention, as under an earlier and shorter one. Like
+// a query, it ignores other stores, and keeps the hours of a day that was first sent after the retention rose.
+func (r *shardReader) readExpiry(h *history, storeIndex int) error {
+	h.ExpiredEnd = r.expiredEnd
+	lastDay, found := r.snapshot.FindExpiredDay(min(r.expiredEnd, cell.MaxDay), cell.MaxDay)
+	hasEarlierHours := false
+	for _, day := range h.days {
+		if !found || day.Day < r.expiredEnd || day.Day > lastDay || day.Digest == 0 {
+			continue
+		}
+		switch isExpired, err := r.snapshot.IsExpired(storeIndex, day.Day); {
+		case err != nil:
+			return err
+		case !isExpired:
+			hasEarlierHours = true
+		case hasEarlierHours:
+			h.laterExpiredDays = append(h.laterExpiredDays, day.Day)
+		default:
+			h.ExpiredEnd = day.Day + 1
+		}
+	}
+	return nil
 }
 
 // readHistory gives a store a row for each day from FirstDay to today within its dates, and for any other day with
@@ -208,6 +231,9 @@ func (r *shardReader) readHistory(code chain.StoreCode, summary *wire.Summary) (
 		if err != nil {
 			return nil, err
 		}
+	}
+	if err := r.readExpiry(h, int(entry.IndexInShard)); err != nil {
+		return nil, err
 	}
 	stored := cell.DayRange{First: cell.MaxDay}
 	for _, day := range h.days {
@@ -260,7 +286,7 @@ func (r *shardReader) readStoreDay(code chain.StoreCode, h *history, day cell.Da
 				return err
 			}
 		}
-		if day < h.ExpiredEnd {
+		if day < h.ExpiredEnd || slices.Contains(h.laterExpiredDays, day) {
 			r.rows.cells, target.Signals = block.SumHours(r.rows.cells), append(target.Signals, model.SignalHoursExpired)
 		}
 		r.rows.addRows(&target, day, entry.Calendar)

@@ -72,6 +72,8 @@ type history struct {
 	runs     []run
 	days     []crdt.DayInfo
 	spanHash uint64
+	// laterExpiredDays, ascending, have no hours although they follow ExpiredEnd.
+	laterExpiredDays []cell.Day
 	// hashCalendar returns a hash of the hours of the days from first to end, exclusive.
 	hashCalendar func(first, end cell.Day) uint64
 }
@@ -117,6 +119,9 @@ func (h *history) hashContext(s *storeState) uint32 {
 		if first < end {
 			input = binary.AppendUvarint(binary.AppendUvarint(input, uint64(first)<<32|uint64(end)), uint64(h.runs[index].Flags))
 		}
+	}
+	for _, day := range h.laterExpiredDays {
+		input = binary.AppendUvarint(input, uint64(day))
 	}
 	return max(1, uint32(xxh3.Hash(input)))
 }

@@ -31,12 +31,12 @@ type capturedShard struct {
 func (db *DB) Checkpoint() error {
 	db.maintenanceMutex.Lock()
 	defer db.maintenanceMutex.Unlock()
-	return db.runCheckpoint(false)
+	return db.runCheckpoint(false, nil)
 }
 
 // runCheckpoint is Checkpoint for a caller that holds maintenanceMutex. If it fails, the previous checkpoint and the
-// WAL still describe everything.
-func (db *DB) runCheckpoint(isThrottled bool) error {
+// WAL still describe everything. It also expires the store-days in expired.
+func (db *DB) runCheckpoint(isThrottled bool, expired map[chain.ShardCode]StoreDays) error {
 	if db.context.Err() != nil {
 		return ErrClosed
 	}
@@ -45,7 +45,7 @@ func (db *DB) runCheckpoint(isThrottled bool) error {
 	if err := db.wal.sync(); err != nil {
 		return err
 	}
-	err := db.mergeDays(shards, isThrottled)
+	err := db.mergeDays(shards, isThrottled, expired)
 	db.mapper.updateMappings(db.listShards())
 	if err != nil {
 		return err
@@ -105,7 +105,7 @@ func (c *checkpoint) addStores(shard chain.ShardCode, codes []chain.StoreCode, s
 }
 
 // mergeDays runs the merge that each day needs. A throttled run uses half of one core.
-func (db *DB) mergeDays(shards []capturedShard, isThrottled bool) error {
+func (db *DB) mergeDays(shards []capturedShard, isThrottled bool, expired map[chain.ShardCode]StoreDays) error {
 	builderCount, taskCount := cores.GetCount(), fileConcurrency
 	if isThrottled {
 		builderCount, taskCount = 1, 2
@@ -121,7 +121,7 @@ func (db *DB) mergeDays(shards []capturedShard, isThrottled bool) error {
 	policy, compactionBytes := db.getMergePolicy(), 0
 	for _, s := range shards {
 		for dayIndex, d := range s.days {
-			plan, isNeeded := policy.planMerge(d)
+			plan, isNeeded := policy.planMerge(d, expired[s.snapshot.shard.code][d.day])
 			if isNeeded && len(d.layers) == 0 {
 				isNeeded = compactionBytes < maxCompactionBytes
 				compactionBytes += sumSegmentSizes(d.segments)

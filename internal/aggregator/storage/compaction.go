@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/vfs"
@@ -60,6 +61,8 @@ func (db *DB) getMergePolicy() mergePolicy {
 type mergePlan struct {
 	keptCount    int
 	shouldExpire bool
+	// expiredStores, unless it is nil, has the only stores that expire.
+	expiredStores model.StoreSet
 }
 
 func sumSegmentSizes(segments []*segment) (size int) {
@@ -69,10 +72,14 @@ func sumSegmentSizes(segments []*segment) (size int) {
 	return size
 }
 
-func (p mergePolicy) planMerge(d *shardDay) (plan mergePlan, isNeeded bool) {
+// planMerge takes the stores whose hours of d another replica has expired, or nil.
+func (p mergePolicy) planMerge(d *shardDay, expiredStores model.StoreSet) (plan mergePlan, isNeeded bool) {
 	segments, hasLayers := d.segments, len(d.layers) > 0
 	if d.day < p.firstHourlyDay {
-		return mergePlan{shouldExpire: true}, hasLayers || len(segments) != 1 || !segments[0].IsFullyExpired
+		return mergePlan{shouldExpire: true}, !d.isFullyExpired()
+	}
+	if expiredStores != nil {
+		return mergePlan{shouldExpire: true, expiredStores: expiredStores}, true
 	}
 	if hasLayers {
 		size := 0
@@ -105,7 +112,9 @@ func (b *segmentBuilder) mergeDay(
 	b.startSegment(&segment{segmentInfo: info, shard: snapshot.shard.code, day: d.day})
 	inputs := *d
 	inputs.segments = d.segments[plan.keptCount:]
-	for storeIndex := range info.StoreCount {
+	for storeIndex, code := range snapshot.storeCodes {
+		plan := plan
+		plan.shouldExpire = plan.shouldExpire && (plan.expiredStores == nil || plan.expiredStores.Contains(code))
 		if err := throttle(); err != nil {
 			return nil, err
 		}
@@ -126,6 +135,7 @@ func (b *segmentBuilder) mergeStore(inputs *shardDay, storeIndex int, plan merge
 		return err
 	}
 	merged := describeParts(b.parts)
+	b.segment.IsFullyExpired = b.segment.IsFullyExpired && (merged.isExpired || plan.shouldExpire)
 	if len(b.parts) == 1 && b.parts[0].block.IsByProduct() && !merged.isExpired && !plan.shouldExpire {
 		start := len(b.data)
 		b.addPart(storeIndex, b.parts[0])
@@ -170,6 +180,9 @@ func (db *DB) installSegment(s *shard, d *shardDay, plan mergePlan, merged *segm
 		current.flush.layers = d.layers
 	}
 	current.flush = current.flush.next
+	if plan.shouldExpire {
+		editor.expiryCount++
+	}
 	editor.commitSnapshot()
 	return &shardDay{
 		day: d.day, isExpired: d.isExpired || plan.shouldExpire, segments: segments, spanTotals: d.spanTotals,

@@ -81,7 +81,7 @@ func (db *DB) runBackgroundCheckpoint(isUrgent bool) error {
 	if isUrgent && db.getWALBytes() < db.limits.CheckpointWALBytes {
 		return nil // A writer ran a checkpoint in the meantime.
 	}
-	err := db.runCheckpoint(!isUrgent)
+	err := db.runCheckpoint(!isUrgent, nil)
 	if err == nil {
 		db.isCheckpointRequested.Store(false)
 	}
@@ -96,7 +96,7 @@ func (db *DB) isCompactionDue() bool {
 			if len(d.layers) > 0 {
 				continue
 			}
-			if _, isNeeded := policy.planMerge(d); isNeeded {
+			if _, isNeeded := policy.planMerge(d, nil); isNeeded {
 				return true
 			}
 		}

@@ -45,6 +45,7 @@ type ShardSnapshot struct {
 	days         []*shardDay // Ascending.
 	maxSpan      cell.Day    // An upper bound on the Span of all cells.
 	magnitude    float64
+	expiryCount  int
 }
 
 // GetStoreCodes returns the shard's stores in the catalog, ascending. The caller must not modify the result.
@@ -84,6 +85,9 @@ func (s *ShardSnapshot) FindExpiredDay(first, last cell.Day) (cell.Day, bool) {
 	}
 	return 0, false
 }
+
+// GetExpiryCount returns a number that rises whenever hours expire without a new summary.
+func (s *ShardSnapshot) GetExpiryCount() int { return s.expiryCount }
 
 // IsExpired reports whether retention has summed one store's hourly cells of day.
 func (s *ShardSnapshot) IsExpired(storeIndex int, day cell.Day) (bool, error) {

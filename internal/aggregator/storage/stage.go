@@ -74,7 +74,7 @@ func (db *DB) admitWrite(byteCount int) error {
 	if db.getWALBytes() < limit {
 		return nil
 	}
-	return db.runCheckpoint(false)
+	return db.runCheckpoint(false, nil)
 }
 
 // appendStateRecord queues record, unless data was dropped since base was taken.

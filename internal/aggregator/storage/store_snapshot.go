@@ -128,8 +128,8 @@ func (v *storeSnapshot) computeMagnitudes(w *workspace) (total magnitudes, err e
 // could otherwise make the hourly queries of its whole shard fail. It may only return a day that an aggregator has
 // expired, and that can have been under a shorter retention.
 func (v *storeSnapshot) canExpire(input *wire.Block) bool {
-	day, today := cell.Day(input.Day), cell.GetDay(v.snapshot.shard.db.getTime())
+	day := cell.Day(input.Day)
 	_, isExpiredInShard := v.snapshot.FindExpiredDay(day, day)
 	return input.Encoding == wire.Block_COLUMNS || isExpiredInShard ||
-		day <= today-cell.Day(v.catalog.GetLowestRetentionDays())
+		day <= v.snapshot.shard.db.getLastExpirableDay(v.catalog)
 }
