@@ -8,4 +8,6 @@
 
 **Why it is open.** A till can append between the last listing and the truncation. A copy that belongs to the rotation has those rows, and an earlier backup does not. Accepting a copy of any age would remove that flag from every directory that has a backup. Both listings and the copy are the same with and without such an append, and the truncation overwrites its modification time.
 
+**Failed attempt.** inotify, as evidence that nothing was appended. With the file open in both programs, a truncation gave one `IN_MODIFY`, and so did an append with a truncation: the kernel merges equal unread events. A prompt reader would only shorten the interval.
+
 **Test.** `watch.TestEarlyCopyOfAnIdleFileMakesNoGap`, marked as a known bug.

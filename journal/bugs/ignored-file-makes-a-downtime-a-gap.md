@@ -8,4 +8,6 @@
 
 **Why it is open.** A hash of all names would explain the time, but then a till's lock file at each boot would hide every journal that passes during the downtime, on an exact day. A false gap is the smaller harm, and control totals end it. A fix needs evidence of what has left the directory.
 
+**Two histories.** In both, the relay stops and a lock file is created at noon. In one, an export also arrives at 10:00 and is archived at 11:00. The names, sizes and times of all files and of the directory are then equal. Comparing the directory's time with the lock file's birth time explains only the last change, so it is no evidence.
+
 **Test.** `watch.TestIgnoredFileMakesNoDowntimeAGap`, marked as a known bug.

@@ -6,7 +6,9 @@ package watch
 import (
 	"fmt"
 	"math"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -151,7 +153,7 @@ func (f *watchedFile) mayHaveLostUnlistedContent(previous fileStatus, wasRead bo
 }
 
 // loseUnlistedContent adds a loss, unless a copy shows that file had no more than it has now.
-func (w *Watcher) loseUnlistedContent(file *watchedFile) {
+func (w *Watcher) loseUnlistedContent(file *watchedFile, listedFiles map[fileID]listedFile) {
 	lost := loss{
 		period: file.Unread, foundAt: time.Now(), markers: []*marker{newStatusMarker(file.Status)}, owner: file,
 		reason: file.Status.Name + " was modified, and has no receipt, so it may have been written and truncated",
@@ -159,12 +161,39 @@ func (w *Watcher) loseUnlistedContent(file *watchedFile) {
 	if !file.IsAppended && file.isInterrupted {
 		lost.period = lost.include(file.Unread.First.Add(-exportLag))
 	}
-	if !file.IsJournal {
-		file.Suspected, file.isChanged = file.Suspected.join(lost.period), true
+	file.isChanged = true // Otherwise a restart would find the same modification, at an unknown time.
+	if w.mayBeMarkerFile(file, listedFiles) {
+		file.Suspected = file.Suspected.join(lost.period)
 		return
 	}
 	w.markers.addMarkers(lost.markers, lost.owner)
 	w.losses = append(w.losses, lost)
+}
+
+// dataExtensions are those of the formats that a journal can have.
+var dataExtensions = []string{".csv", ".tsv", ".json", ".jsonl", ".ndjson", ".xml"}
+
+// getExtension omits digits, in which the journals of two lanes or days can differ.
+func getExtension(name string) string {
+	return strings.TrimRight(strings.ToLower(filepath.Ext(name)), "0123456789")
+}
+
+// mayBeMarkerFile reports whether file can be one that a job touches beside its exports. A touch leaves the same size
+// and times as a write and a truncation, so this needs other files with content, and a name that is unlike a journal's.
+func (w *Watcher) mayBeMarkerFile(file *watchedFile, listedFiles map[fileID]listedFile) bool {
+	extension, hasExports := getExtension(file.Status.Name), w.state.MinResidence > 0
+	if file.IsJournal || slices.Contains(dataExtensions, extension) {
+		return false
+	}
+	for id, listed := range listedFiles {
+		if other := w.files[id]; other != file && (listed.Size > 0 || other != nil && other.IsJournal) {
+			if getExtension(listed.Name) == extension {
+				return false
+			}
+			hasExports = true
+		}
+	}
+	return hasExports
 }
 
 // markJournal follows the read of a receipt of file.

@@ -92,7 +92,7 @@ type fileRecord struct {
 	IsRotated  bool `json:"is_rotated,omitzero"`
 	// IsAppended is set once the file has grown long after its first bytes, so that a till may append at any time.
 	IsAppended bool `json:"is_appended,omitzero"`
-	// IsJournal is set once the file has had a receipt. Until then it can be a marker that a job touches, so Suspected
+	// IsJournal is set once the file has had a receipt. While it may be a marker that a job touches, Suspected
 	// keeps the times of the losses that it would have had as a journal.
 	IsJournal bool   `json:"is_journal,omitzero"`
 	Suspected period `json:"suspected,omitzero"`

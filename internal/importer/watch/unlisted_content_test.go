@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,9 +71,6 @@ func TestTouchedMarkerFileMakesNoGap(t *testing.T) {
 }
 
 func TestTruncationOfAFileThatNeverHasAReceiptIsAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the days \[\] are gaps, expected \[0\]`) {
-		return
-	}
 	runFixture(t, func(f *fixture) {
 		f.appendText("journal", "")
 		f.startWatcher()
@@ -80,5 +78,73 @@ func TestTruncationOfAFileThatNeverHasAReceiptIsAGap(t *testing.T) {
 		f.appendText("journal", formatLines(1))
 		f.writeText("journal", "")
 		f.requireGaps(3*rotationDelay, 0)
+	})
+}
+
+// truncateUnusedFile writes a receipt to the empty file name and truncates it, beside the journal otherName.
+func (f *fixture) truncateUnusedFile(name, otherName string) {
+	f.appendText(otherName, header+formatRows(1))
+	f.appendText(name, "")
+	f.startWatcher()
+	f.requireGaps(2*pollInterval + pollInterval/2)
+	f.appendText(name, header+formatRows(2))
+	f.writeText(name, "")
+}
+
+func TestTruncationOfAnUnusedLanesFileIsAGap(t *testing.T) {
+	for _, names := range [][2]string{{"2.LOG", "1.log"}, {"lane.002", "lane.001"}, {"2", "1"}, {"2.csv", "1.csv.1"}} {
+		runFixture(t, func(f *fixture) {
+			f.truncateUnusedFile(names[0], names[1])
+			f.requireGaps(3*rotationDelay, 0)
+		})
+	}
+}
+
+func TestTruncationOfAFileThatIsNamedLikeAMarkerIsAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[\] are gaps, expected \[0\]`) {
+		return
+	}
+	runFixture(t, func(f *fixture) {
+		f.truncateUnusedFile("lane.b", "lane.a")
+		f.requireGaps(3*rotationDelay, 0)
+	})
+}
+
+func TestFirstReceiptOfAPresumedMarkerMakesItsTruncationAGap(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.truncateUnusedFile("lane.b", "lane.a")
+		time.Sleep(2 * pollInterval)
+		f.kill()
+		f.startWatcher()
+		f.appendText("lane.b", header+formatRows(3))
+		f.requireGaps(3*rotationDelay, 0)
+	})
+}
+
+func TestRotationOfAnUnusedLanesFileMakesNoGap(t *testing.T) {
+	runWatcher(t, func(f *fixture) {
+		f.appendText("unused.csv", "")
+		for _, copyName := range []string{"unused.csv.1", "unused.csv.2"} {
+			f.requireGaps(2 * copyDelay)
+			f.writeText(copyName, "")
+			f.writeText("unused.csv", "")
+		}
+		f.requireGaps(2 * copyDelay)
+	})
+}
+
+func TestMarkerOfExportsThatAreMovedAwayMakesNoGap(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.startWatcher()
+		for number := range 3 {
+			f.requireGaps(2 * maxListingInterval)
+			f.appendText("export.csv", header+formatRows(1+number))
+			f.appendText("READY", "")
+			f.requireGaps(2 * maxListingInterval)
+			f.requireSuccess(os.Remove(f.getPath("export.csv")))
+			f.requireGaps(3 * rotationDelay)
+			f.writeText("READY", "")
+		}
+		f.requireGaps(3 * rotationDelay)
 	})
 }

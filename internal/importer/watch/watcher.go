@@ -208,7 +208,7 @@ func (w *Watcher) applyListing(current listing) {
 		}
 		file.isInterrupted = current.isInterrupted || file.isInterrupted && !file.Unread.isEmpty()
 		w.markers.addMarkers(file.Markers, file)
-		w.applyStatus(file, listed)
+		w.applyStatus(file, current.files)
 	}
 	for name := range w.legacyAnnotations {
 		w.obsoleteAnnotations[name] = true
@@ -229,8 +229,8 @@ func (w *Watcher) addFile(id fileID, listed listedFile) {
 	delete(w.obsoleteAnnotations, file.getAnnotationName())
 }
 
-func (w *Watcher) applyStatus(file *watchedFile, listed listedFile) {
-	previous, wasRead := file.Status, file.Unread.isEmpty()
+func (w *Watcher) applyStatus(file *watchedFile, listedFiles map[fileID]listedFile) {
+	listed, previous, wasRead := listedFiles[file.id], file.Status, file.Unread.isEmpty()
 	hasMoved := previous.Name != "" && previous.Name != listed.Name || file.listed.isPresent != listed.isPresent
 	isGone := !listed.isPresent && listed.handle == nil
 	if wasRead {
@@ -267,7 +267,7 @@ func (w *Watcher) applyStatus(file *watchedFile, listed listedFile) {
 		}
 	}
 	if listed.overwritten == nil && file.mayHaveLostUnlistedContent(previous, wasRead) {
-		w.loseUnlistedContent(file)
+		w.loseUnlistedContent(file, listedFiles)
 	}
 	if isGone {
 		w.loseContent(file, file.Status, wasRead && hasContent(file.Status))

@@ -1,0 +1,11 @@
+# The truncation of a journal that had never had a receipt was not flagged
+
+- **Found by** the author of [the fix for marker files](touched-marker-file-makes-a-gap.md) (a model), as its cost.
+- **Symptom.** Sales were written to an empty journal and truncated between two listings. Their day stayed exact until that file got another receipt.
+- **Cause.** Every file without a receipt was presumed to be a marker, also the directory's only file, or `lane2.csv` beside `lane1.csv`.
+- **Fix.** A file is presumed to be a journal. Its loss waits for a first receipt only if other files have had content, none of the listed ones has its extension, and that is no extension of a data format. This only adds flags. An empty copy ends the loss, so the rotation of an unused lane's file stays exact.
+- **Cost.** A touched marker makes a gap if it has the exports' extension, or if no export has been seen yet. `--watch-pattern` excludes it.
+- **Considered, not built.** Telling `touch` from a truncation by the access time. A marker that a shell truncates does not have that sign, and the copy of a rotation can set it in the truncation's clock tick, although it did not in 50 trials.
+- **Regression before the commit.** The loss was saved without the file's new time, so a restart found the modification again and flagged the day before too.
+- **What remains.** `lane.b`, written and truncated beside `lane.a`, has the same listings as a touched `export.done` beside `export.csv`, whose days are ordinary. `watch.TestTruncationOfAFileThatIsNamedLikeAMarkerIsAGap` is expected to fail.
+- **Tests.** `watch.TestTruncationOfAFileThatNeverHasAReceiptIsAGap`, `watch.TestTruncationOfAnUnusedLanesFileIsAGap`, `watch.TestRotationOfAnUnusedLanesFileMakesNoGap`, `watch.TestMarkerOfExportsThatAreMovedAwayMakesNoGap`
