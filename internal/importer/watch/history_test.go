@@ -152,6 +152,18 @@ func (h *history) rotateJournal() {
 	h.restartJournal(prolog)
 }
 
+// truncateSpareJournal loses a sale in a file that no listing shows with content.
+func (h *history) truncateSpareJournal() {
+	if !h.isObserved {
+		return
+	}
+	h.sleep(timestampResolution + pollInterval)
+	sold := historyReceipt{3, len(h.receipts) + 1, h.GetTime(), 1, 100}
+	h.receipts = append(h.receipts, sold)
+	h.appendText("spare.csv", h.prolog+sold.formatRecords(h.format)[0])
+	h.writeText("spare.csv", "")
+}
+
 // hasReadHeader reports whether the till may leave out the next header.
 func (h *history) hasReadHeader() bool {
 	return h.hasFaults || h.format != "csv" || h.csvEncoding != ""
@@ -224,6 +236,7 @@ func (h *history) runStep() {
 			step{"start", 4, h.startRelay},
 			step{"crash in a commit", 1, func() { h.scheduleCrash(1 + h.random.IntN(3)) }},
 			step{"tear", 1, func() { h.remainder = "" }},
+			step{"truncate spare", 1, h.truncateSpareJournal},
 			step{"gateway hangs", 1, func() { h.setCatalogFault(5*time.Second, nil) }},
 			step{"no catalog", 1, func() { h.setCatalogFault(0, errors.New("no gateway has replied")) }},
 			step{"gateway replies", 3, func() { h.setCatalogFault(0, nil) }})
@@ -302,6 +315,7 @@ func runHistory(f *fixture, seed uint64, profile string) {
 	}
 	h.prolog = map[string]string{"csv": header, "poslog": "<?xml version=\"1.0\"?>\n<POSLog>\n"}[h.format]
 	h.idleTimeout, h.stepBytes = 0, []int64{0, 1500}[h.random.IntN(2)]
+	h.appendText("spare.csv", "")
 	h.restartJournal(h.prolog)
 	h.startRelay()
 	for range 150 {

@@ -34,6 +34,8 @@ type marker struct {
 	copySize int64
 	// owner is that of the loss once the content is lost.
 	owner *watchedFile
+	// originalName is set if the content is one that any journal can have: none, or only a header.
+	originalName string
 }
 
 // newReceiptMarker leaves out the seconds, which a spreadsheet drops.
@@ -96,7 +98,7 @@ func (index markerIndex) noteCopies(file *watchedFile, receipts []importer.Journ
 	}
 	noteCopy := func(found *marker) {
 		for _, original := range index[found.Key] {
-			if original.owner != file && found.RowCount >= original.RowCount {
+			if original.owner != file && found.RowCount >= original.RowCount && file.mayBeCopyOf(original.originalName) {
 				original.copiedAt, original.copySize = time.Now(), max(size, original.copySize)
 			}
 		}
@@ -105,6 +107,16 @@ func (index markerIndex) noteCopies(file *watchedFile, receipts []importer.Journ
 	for position := range receipts {
 		noteCopy(newReceiptMarker(&receipts[position]))
 	}
+}
+
+// mayBeCopyOf reports whether the file's name extends originalName, or has just appeared. Another lane's journal that
+// is rotated at the same time is as empty as a copy, but has neither sign. Any file fits an empty originalName.
+func (f *watchedFile) mayBeCopyOf(originalName string) bool {
+	if originalName == "" || !f.IsJournal && time.Since(f.namedAt) <= copyDelay {
+		return true
+	}
+	suffix, hasStem := strings.CutPrefix(f.Status.Name, strings.TrimSuffix(originalName, filepath.Ext(originalName)))
+	return hasStem && strings.IndexAny(suffix, ".-_~ ") == 0 && !f.IsAppended
 }
 
 // loseContent accounts for the content of file, which last had status, and vanished in file.Unread.
@@ -158,6 +170,7 @@ func (w *Watcher) loseUnlistedContent(file *watchedFile, listedFiles map[fileID]
 		period: file.Unread, foundAt: time.Now(), markers: []*marker{newStatusMarker(file.Status)}, owner: file,
 		reason: file.Status.Name + " was modified, and has no receipt, so it may have been written and truncated",
 	}
+	lost.markers[0].originalName = file.Status.Name
 	if !file.IsAppended && file.isInterrupted {
 		lost.period = lost.include(file.Unread.First.Add(-exportLag))
 	}

@@ -111,6 +111,8 @@ type watchedFile struct {
 	readState            readState
 	readRevision         uint64
 	filledAt, nextReadAt time.Time
+	// namedAt is when it was first listed, if no other file had its name then.
+	namedAt time.Time
 	// headerlessWriteAt is the WrittenAt of the last change that followed a truncation before any record was read.
 	headerlessWriteAt time.Time
 	// idleTime preceded the first change since that read. isInterrupted is set if the lister has missed time since.

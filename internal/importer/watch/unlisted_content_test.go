@@ -124,7 +124,7 @@ func TestFirstReceiptOfAPresumedMarkerMakesItsTruncationAGap(t *testing.T) {
 func TestRotationOfAnUnusedLanesFileMakesNoGap(t *testing.T) {
 	runWatcher(t, func(f *fixture) {
 		f.appendText("unused.csv", "")
-		for _, copyName := range []string{"unused.csv.1", "unused.csv.2"} {
+		for _, copyName := range []string{"unused.csv.1", "2026-01-13.bak", "unused.old", "unused.old"} {
 			f.requireGaps(2 * copyDelay)
 			f.writeText(copyName, "")
 			f.writeText("unused.csv", "")
@@ -147,4 +147,19 @@ func TestMarkerOfExportsThatAreMovedAwayMakesNoGap(t *testing.T) {
 		}
 		f.requireGaps(3 * rotationDelay)
 	})
+}
+
+func TestEmptyJournalOfAnotherLaneIsNoCopy(t *testing.T) {
+	for _, isRenamed := range []bool{false, true} {
+		runFixture(t, func(f *fixture) {
+			f.truncateUnusedFile("lane1.csv", "lane10.csv")
+			if isRenamed {
+				f.moveFile("lane10.csv", f.getPath("lane10.csv.1"))
+			} else {
+				f.writeText("lane10.csv.1", f.readText("lane10.csv"))
+			}
+			f.writeText("lane10.csv", "")
+			f.requireGaps(3*rotationDelay, 0)
+		})
+	}
 }

@@ -182,11 +182,14 @@ func (w *Watcher) applyListing(current listing) {
 	for _, lost := range w.losses {
 		w.markers.addMarkers(lost.markers, lost.owner)
 	}
-	hasOtherNames, isNameInUse := false, map[string]bool{}
+	hasOtherNames, isNameInUse, wasNameInUse := false, map[string]bool{}, map[string]bool{}
+	for _, file := range w.files {
+		wasNameInUse[file.Status.Name] = true
+	}
 	for id, listed := range current.files {
 		isNameInUse[listed.Name] = isNameInUse[listed.Name] || listed.isPresent
 		if w.files[id] == nil {
-			w.addFile(id, listed)
+			w.addFile(id, listed, !wasNameInUse[listed.Name])
 		}
 		file := w.files[id]
 		hasOtherNames = hasOtherNames || file.Status.Name != listed.Name || file.listed.isPresent != listed.isPresent
@@ -217,9 +220,12 @@ func (w *Watcher) applyListing(current listing) {
 	w.checkUnobservedTime(current.unobservedTime, hasOtherNames)
 }
 
-func (w *Watcher) addFile(id fileID, listed listedFile) {
+func (w *Watcher) addFile(id fileID, listed listedFile, hasNewName bool) {
 	file := &watchedFile{id: id, listed: listed, isNew: true, isChanged: true}
 	file.listed.isPresent = true
+	if hasNewName && !w.previousListingTime.IsZero() {
+		file.namedAt = w.listedAt
+	}
 	if !w.previousListingTime.IsZero() {
 		file.ListedAt = w.state.SystemTime
 	} else if len(w.legacyAnnotations) == 0 {
