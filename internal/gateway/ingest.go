@@ -115,6 +115,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		if member.isResubmission {
 			resubmitted = e.rejected.getEntry(int64(line.Number))
 		}
+		arrived.mayReuseID = resubmitted != nil && resubmitted.MayReuseID && resubmitted.isWaitingVoid()
 		var prepared preparedLine
 		if index < len(member.prepared) {
 			prepared = member.prepared[index]
@@ -235,7 +236,7 @@ func (e *engine) ingestLine(
 		transaction = e.shoppers.hashTransaction(transaction)
 	}
 	existing, err := e.findRepeated(&transaction, idSuffix)
-	if isRejection(err) && arrived.isFromLane {
+	if isRejection(err) && (arrived.isFromLane || arrived.mayReuseID) {
 		idSuffix, err = e.judgeTakenID(&transaction, err, arrived)
 	}
 	if existing != nil || err != nil {

@@ -26,6 +26,8 @@ type RejectedEntry struct {
 	HidesNoAmount bool `json:"hides_no_amount,omitempty"`
 	// AwaitsLanes marks a void with an amount that is no gap only because a lane may still deliver its original.
 	AwaitsLanes bool `json:"awaits_lanes,omitempty"`
+	// MayReuseID marks a void that a lane has delivered in time, so that a retry can save it under a reused id.
+	MayReuseID bool `json:"may_reuse_id,omitempty"`
 	// IsMalformedVoid marks a malformed line whose type is "void", and which has an ID or a recorded original.
 	IsMalformedVoid bool `json:"is_malformed_void,omitempty"`
 	// HasDerivedID marks a transaction whose id an import has derived, and IsWatched one whose id a watcher has.

@@ -133,6 +133,7 @@ func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arriva
 	if line.Err == nil {
 		entry.Transaction = new(e.shoppers.hashTransaction(line.Transaction))
 	}
+	entry.MayReuseID = entry.isWaitingVoid() && arrived.isFromLane && !arrived.mayBeOfAnyAge()
 	if arrived.isFromRelay && (line.Err != nil || rejected.isMisdated) { // Any other verdict depends on the order.
 		entry.ConfirmedAt = time.Unix(arrived.confirmation.Time, 0).UTC()
 	}

@@ -62,7 +62,7 @@ func (e *engine) judgeTakenID(transaction *pos.Transaction, conflict error, arri
 		return "", misdated
 	}
 	// Without its confirmation, a replayed line of any age may be one that was rejected and corrected.
-	if arrived.mayBeOfAnyAge() {
+	if arrived.mayBeOfAnyAge() && !arrived.mayReuseID {
 		return "", conflict
 	}
 	suffix, err := e.findReuseSuffix(transaction)

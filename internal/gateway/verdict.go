@@ -24,6 +24,8 @@ type arrival struct {
 	isHistory, isFromLane bool
 	// lacksLane is set if checkDirectPost has refused the batch.
 	lacksLane bool
+	// mayReuseID is the RejectedEntry.MayReuseID of a line that is submitted again.
+	mayReuseID bool
 	// isResubmitted is set if an operator resubmits the line.
 	isResubmitted bool
 	// isClockUnchecked is set while no aggregator or operator has given this process a time.
