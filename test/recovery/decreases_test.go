@@ -36,6 +36,8 @@ type decreaseRunner struct {
 	checked version
 	// overtakingReturns were in a release of a gateway that lacked their sales.
 	overtakingReturns map[*transaction]bool
+	// importedReturnDays have an imported return.
+	importedReturnDays daySet
 }
 
 func TestRandomLossesLowerNoAmountWithoutAVoid(t *testing.T) {
@@ -48,6 +50,12 @@ func TestRandomLossesLowerNoAmountWithoutAVoid(t *testing.T) {
 		}
 		t.Errorf("seed %d: %v", seed, err)
 	})
+}
+
+func TestImportedReturnAfterAJointRestoreLowersNoMeasure(t *testing.T) {
+	if err := newDecreaseRunner(1176, nil).runHistory(); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func newDecreaseRunner(seed uint64, trace io.Writer) *decreaseRunner {
@@ -148,6 +156,9 @@ func (r *decreaseRunner) importLines(m *machine) {
 		if report.Accepted == 1 {
 			r.journal, m.received[added.transaction] = append(r.journal, added.transaction), true
 			r.counters["imported_"+string(kind)]++
+			if kind == pos.Return {
+				r.importedReturnDays |= newDaySet(getDay(added.Time), getDay(added.Time))
+			}
 		}
 	}
 }
@@ -155,6 +166,8 @@ func (r *decreaseRunner) importLines(m *machine) {
 // checkDecreases compares the checksums of the units, which are positive in each line, even one with negative cents.
 // A return whose sale arrives late leaves its day and waits for that sale. So the refunds of a withheld day may be
 // lower by those returns alone, and must be back once it is final.
+// Cells have no ids, so on a flagged day an imported return can pass for the replay of a lost one. The checksum may
+// then be lower if neither the cents nor the units are, and must be back once the flag ends.
 func (r *decreaseRunner) checkDecreases(previous, current *version) {
 	voided, overtaking := r.sumVoidedChecksums(), r.sumOvertakingChecksums()
 	for _, group := range current.groups {
@@ -171,7 +184,8 @@ func (r *decreaseRunner) checkDecreases(previous, current *version) {
 		permanentCount, _, salesChecksum := sales.splitUnits()
 		_, _, paidChecksum := paid.splitUnits()
 		hasLowerPaid := paidChecksum < -allowance
-		if permanentCount < 0 || salesChecksum < -allowance || paidChecksum < -allowance-relinkAllowance {
+		mayBeReplaced := days&current.flaggedDays&r.importedReturnDays != 0 && min(paid.cents, paid.units) >= 0
+		if permanentCount < 0 || salesChecksum < -allowance || paidChecksum < -allowance-relinkAllowance && !mayBeReplaced {
 			requireNoError(newViolation("amount_falls_without_a_void", "days %v change by sales %v and refunds paid %v",
 				days, sales, paid))
 		}
