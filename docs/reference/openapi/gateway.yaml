@@ -359,6 +359,7 @@ paths:
                         possible_days: {type: array, items: {type: string, format: date}, description: "The other days that a line without a valid time may be of, also gaps."}
                         confirmed_at: {type: string, format: date-time, description: "When a relay confirmed a line that it has sent again."}
                         awaits_lanes: {type: boolean, description: "If true, the void becomes a gap once every lane has reported its time."}
+                        may_reuse_id: {type: boolean, description: "If true, the void can be saved as ID@DATE if an old transaction has its id."}
                         hides_no_amount: {type: boolean, description: "If true, neither day is a gap."}
                         derived_id: {type: boolean, description: An import has derived the id.}
                         is_watched: {type: boolean, description: A relay's mapping has derived the id.}
