@@ -12,7 +12,7 @@ import (
 // maxTailBytes bounds the committed entries that stay in memory for receivers that are up to date.
 const maxTailBytes = 256 << 10
 
-// Commit makes everything durable that was staged before the call. If the disk is full and no entry is staged, it
+// Commit makes everything durable that was staged before the call. If the disk has space only for the entries, it
 // returns ErrFull, and the rest stays staged.
 func (o *Outbox) Commit() error {
 	o.logMutex.Lock()
@@ -76,25 +76,29 @@ func (o *Outbox) commitStaged(shouldRoll bool) error {
 	}
 }
 
-// writeStaged needs logMutex. A state record follows the entries of its commit, since it includes them.
+// writeStaged needs logMutex. A state record follows the entries of its commit, since it includes them. It returns the
+// number of entries that have stayed staged.
 func (o *Outbox) writeStaged(shouldRoll bool) (entryCount int, err error) {
 	o.mutex.Lock()
 	entries := o.tail[len(o.tail)-int(o.state.NextSequence-o.committedSequence):]
-	records, doubts := o.stagedAnnotations, o.state.Doubts
-	isEmpty := len(entries)+len(records) == 0 && !o.isStateChanged && !o.needsWholeState
+	doubts := o.state.Doubts
+	isEmpty := len(entries)+len(o.stagedAnnotations) == 0 && !o.isStateChanged && !o.needsWholeState
 	shouldRoll = shouldRoll || o.log.NeedsSegment() || !isEmpty && len(entries) == 0 && o.isSegmentFull()
-	var record []byte
-	if shouldRoll || o.needsWholeState || o.log.GetSegmentBytes() == 0 {
-		record, err = o.state.encodeRecord(kindState)
-		records, o.wholeStateBytes = [][]byte{record}, int64(len(record))
-	} else if o.isStateChanged {
-		record, err = o.state.encodeRecord(kindUpdate)
-		records = append(records, record)
-	}
-	o.stagedAnnotations, o.isStateChanged, o.needsWholeState, err = nil, false, false, cmp.Or(o.failure, err)
+	startsSegment := shouldRoll || o.log.GetSegmentBytes() == 0
+	records, essential, err := o.takeRecords(startsSegment, len(entries) > 0)
 	o.mutex.Unlock()
 	if err == nil && shouldRoll {
 		o.rolledAt, err = o.GetTime(), o.log.Roll()
+	}
+	// A failed write would discard the space that the staged entries have, and they cannot be refused any more.
+	var spaceError error
+	if err == nil && !startsSegment && len(records) > 0 {
+		spaceError = o.log.Allocate(o.log.GetEnd() + countEntryBytes(entries...) + countRecordBytes(records))
+	}
+	if vfs.IsFull(spaceError) && len(entries) > 0 {
+		records = essential
+	} else {
+		err = cmp.Or(err, spaceError)
 	}
 	start := o.log.GetEnd()
 	if err == nil {
@@ -103,11 +107,12 @@ func (o *Outbox) writeStaged(shouldRoll bool) (entryCount int, err error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.refreshAllocatedEnd()
+	failure := cmp.Or(err, spaceError)
+	o.needsWholeState, o.isDiskFull = failure != nil, vfs.IsFull(failure)
 	if err != nil {
-		o.needsWholeState, o.isDiskFull = true, vfs.IsFull(err)
 		return len(entries), err
 	}
-	o.committedSequence, o.committedDoubts, o.isDiskFull = o.committedSequence+uint64(len(entries)), doubts, false
+	o.committedSequence, o.committedDoubts = o.committedSequence+uint64(len(entries)), doubts
 	o.savedIncarnation = o.incarnation
 	o.usedBytes += o.log.GetEnd() - start - countEntryBytes(entries...)
 	o.tailBytes += countEntryBytes(entries...)
@@ -115,7 +120,33 @@ func (o *Outbox) writeStaged(shouldRoll bool) (entryCount int, err error) {
 		o.tailBytes -= countEntryBytes(o.tail[0])
 		o.tail[0], o.tail = Entry{}, o.tail[1:]
 	}
-	return len(entries), nil
+	return 0, spaceError
+}
+
+// takeRecords returns the records of the staged changes. If hasEntries, essential has those changes without the
+// annotations, for which the entries have allocated no space. It needs the mutex.
+func (o *Outbox) takeRecords(startsSegment, hasEntries bool) (records, essential [][]byte, err error) {
+	isWhole := startsSegment || o.needsWholeState
+	var record []byte
+	if o.isStateChanged && !isWhole || isWhole && hasEntries {
+		record, err = o.state.encodeRecord(kindUpdate)
+		essential = [][]byte{record}
+	}
+	records = append(o.stagedAnnotations, essential...)
+	if isWhole && err == nil {
+		record, err = o.state.encodeRecord(kindState)
+		records, o.wholeStateBytes = [][]byte{record}, int64(len(record))
+	}
+	o.stagedAnnotations, o.isStateChanged, o.needsWholeState = nil, false, false
+	return records, essential, cmp.Or(o.failure, err)
+}
+
+// countRecordBytes bounds the space that records take in the log.
+func countRecordBytes(records [][]byte) (byteCount int64) {
+	for _, record := range records {
+		byteCount += int64(len(record) + (len(record)/txlog.MaxRecordBytes+1)*entryOverheadBytes)
+	}
+	return byteCount
 }
 
 // isSegmentFull needs both mutexes.

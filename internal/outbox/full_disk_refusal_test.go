@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestFullDiskRefusesALineWithoutFailingTheOutbox(t *testing.T) {
@@ -27,7 +28,14 @@ func TestOutboxThatFillsItsDiskKeepsExactlyTheConfirmedLines(t *testing.T) {
 				refusedCount++
 			}
 			line := strings.Repeat("x", 1+random.IntN(8000))
-			switch err := f.appendLines(line); {
+			err := f.Stage([][]byte{[]byte(line)}, time.Time{}, nil)
+			if random.IntN(4) == 0 {
+				f.StageAnnotation("watcher", make([]byte, random.IntN(40_000)))
+			}
+			if err == nil {
+				err = f.CommitBefore(f.GetStatus().NextSequence)
+			}
+			switch {
 			case err == nil:
 				confirmed = append(confirmed, line)
 			case errors.Is(err, ErrFull) && f.GetStatus().Failure == nil:
