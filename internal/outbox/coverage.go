@@ -29,11 +29,17 @@ type Unchecked struct {
 	HasSince bool `json:"has_since,omitzero"`
 	// HasOutage is set if a downtime of a running relay was timed by that clock.
 	HasOutage bool `json:"has_outage,omitzero"`
-	// IsDisputed is set if a gateway's unverified clock has disagreed with that clock.
-	IsDisputed bool `json:"is_disputed,omitzero"`
+	// IsInherited is set if that clock was an earlier process's. No reply can show any more that it was right.
+	IsInherited bool `json:"is_inherited,omitzero"`
 	// LossStart and DowntimeStart, unless zero, begin a span that can last until the Open.
 	LossStart     time.Time `json:"loss_start,omitzero"`
 	DowntimeStart time.Time `json:"downtime_start,omitzero"`
+}
+
+// InheritUnchecked returns c as the coverage that an earlier process has left.
+func (c Coverage) InheritUnchecked() Coverage {
+	c.Unchecked.IsInherited = c.Unchecked != Unchecked{}
+	return c
 }
 
 // AppendSpan returns a copy of Losses or Downtimes that includes the instants start and end. It keeps the list within
@@ -88,6 +94,7 @@ func (c Coverage) restartAt(openTime time.Time) Coverage {
 // isWrong. checkedAt is a gateway's time before the Open, or zero.
 func (c Coverage) correctUnchecked(checkedAt, openTime, now time.Time, isWrong bool) Coverage {
 	unchecked := c.Unchecked
+	isWrong = isWrong || unchecked.IsInherited
 	// An earlier process can have had a wrong clock, even if this one's is right. A start after the Open proves it.
 	correctSpan := func(spans []lane.Span, start time.Time, mayBeShort bool) []lane.Span {
 		if start.Sub(openTime) > maxClockError {
@@ -166,12 +173,8 @@ func (o *Outbox) getCheckedCoverage() Coverage {
 	defer o.mutex.Unlock()
 	if openError, isChecked := o.clock.getOpenError(); isChecked && o.state.Coverage.Unchecked != (Unchecked{}) {
 		o.state.Coverage = o.state.Coverage.correctUnchecked(o.checkedBeforeOpen, o.clock.openedWall.Add(openError),
-			o.GetLatestTime(), openError.Abs() > maxClockError || o.wasDisputedBeforeOpen)
+			o.GetLatestTime(), openError.Abs() > maxClockError)
 		o.isStateChanged = true
-	}
-	unchecked := &o.state.Coverage.Unchecked
-	if *unchecked != (Unchecked{}) && !unchecked.IsDisputed && o.clock.hasDispute() {
-		unchecked.IsDisputed, o.isStateChanged = true, true
 	}
 	// No line is dated that far ahead, so a fast clock has set Since, and the outbox is older.
 	if now := o.clock.readTime(); now.isChecked && o.state.Coverage.Since.Sub(now.latest) > maxClockSkew+time.Minute {

@@ -60,8 +60,6 @@ type Outbox struct {
 	paddingBytes int64
 	// checkedBeforeOpen is state.CheckedAt of the previous processes.
 	checkedBeforeOpen time.Time
-	// wasDisputedBeforeOpen is their Unchecked.IsDisputed. No reply can show any more that their clock was right.
-	wasDisputedBeforeOpen bool
 
 	// logMutex guards the next three fields. It is acquired before mutex, and is the only one held during I/O.
 	logMutex sync.Mutex
@@ -149,6 +147,7 @@ func (o *Outbox) recoverState(deleted deletion, lost []txlog.Range) error {
 	if deleted.start > o.state.Start && slices.Contains(o.log.ListSegmentStarts(), deleted.start) {
 		o.state.Start, o.state.DeletedBefore = deleted.start, deleted.before
 	}
+	o.state.Coverage = o.state.Coverage.InheritUnchecked()
 	o.isDamaged = o.state.startIncarnation(lost, o.clock.openedWall)
 	last := len(o.state.Incarnations) - 1
 	o.incarnation, o.needsWholeState = o.state.Incarnations[last].Incarnation, last == 0
@@ -156,7 +155,7 @@ func (o *Outbox) recoverState(deleted deletion, lost []txlog.Range) error {
 		o.savedIncarnation = o.state.Incarnations[last-1].Incarnation
 	}
 	o.usedBytes, o.committedDoubts = o.log.GetEnd()-o.state.Start, o.state.Doubts
-	o.checkedBeforeOpen, o.wasDisputedBeforeOpen = o.state.CheckedAt, o.state.Coverage.Unchecked.IsDisputed
+	o.checkedBeforeOpen = o.state.CheckedAt
 	if err := errors.Join(o.buildIndex(), o.detectCopy()); err != nil {
 		return err
 	}

@@ -5,15 +5,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/lane"
 )
 
 // The first process has a slow clock and reaches no gateway. The second has the right time.
 func TestOutboxThatASlowClockCreatedClaimsNoEarlierTime(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the cursor covers the hour before the outbox existed`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		gateway := &editedGateway{edit: func(reply *lane.Reply) { reply.Time, reply.Clock = time.Now(), lane.SystemClock }}
 		start := time.Now()

@@ -135,9 +135,9 @@ func (w *watermark) restoreCoverage(saved outbox.Coverage) outbox.Coverage {
 	if !w.IsComplete {
 		return saved
 	}
-	restored := w.Coverage.TrimBefore(saved.Since).AddDowntimes(saved.Downtimes)
+	restored := w.Coverage.InheritUnchecked().TrimBefore(saved.Since).AddDowntimes(saved.Downtimes)
 	restored.Unchecked.HasSince = saved.Unchecked.HasSince
-	restored.Unchecked.IsDisputed = restored.Unchecked.IsDisputed || saved.Unchecked.IsDisputed
+	restored.Unchecked.IsInherited = restored.Unchecked.IsInherited || saved.Unchecked.IsInherited
 	return restored
 }
 
