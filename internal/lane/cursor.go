@@ -24,6 +24,8 @@ type Cursor struct {
 	// ClaimTime is the gateway's clock at the last claim, in Unix milliseconds. The lane confirmed each later line after
 	// it. It is 0 from a restart until the next claim, since the lines between the two can be of any age.
 	ClaimTime int64 `json:"claim_time,omitempty"`
+	// BatchTime is the gateway's clock at the last batch, in Unix milliseconds.
+	BatchTime int64 `json:"batch_time,omitempty"`
 	// Spans are ascending, and neither overlap nor touch. The gateway has all that the lane confirmed in them.
 	Spans []Span `json:"spans,omitempty"`
 	// Losses are those of the last claim, and Pending those of the last batch.
@@ -68,6 +70,8 @@ func (c Cursor) BuildReply(header Header) Reply {
 	}
 	if !c.isReadable(header) {
 		reply.Lane = Position{Outbox: HiddenOutbox}
+	} else if c.SecretHash != "" && c.BatchTime != 0 {
+		reply.LastBatchTime = time.UnixMilli(c.BatchTime).UTC()
 	}
 	return reply
 }
@@ -75,7 +79,7 @@ func (c Cursor) BuildReply(header Header) Reply {
 // Advance returns the cursor after an accepted batch of lineCount lines. now is the gateway's clock.
 func (c Cursor) Advance(header Header, lineCount int, now time.Time) Cursor {
 	c.Position, c.CopyCount = Position{header.Outbox, header.First + uint64(lineCount)}, header.CopyCount
-	c.SecretHash, c.Pending = hashSecret(header.Secret), header.Pending
+	c.SecretHash, c.Pending, c.BatchTime = hashSecret(header.Secret), header.Pending, now.UnixMilli()
 	// The lane may have been running since any time after its sign-off, so only a new claim covers that time.
 	if header.Version >= Version {
 		c = c.EndSignOff(c.ClaimTime)

@@ -101,6 +101,8 @@ type Reply struct {
 	ChainID string   `json:"chain_id"`
 	StoreID string   `json:"store_id"`
 	Lane    Position `json:"lane"`
+	// LastBatchTime is Cursor.BatchTime, for a caller that has the cursor's secret, or zero.
+	LastBatchTime time.Time `json:"last_batch_time,omitzero"`
 	// LastClaimTime is Cursor.ClaimTime, rounded up to an hour, or zero.
 	LastClaimTime        time.Time `json:"last_claim_time,omitzero"`
 	Time                 time.Time `json:"time"`

@@ -79,12 +79,17 @@ func (s *Sender) buildHeader(previous lane.Reply) (header lane.Header, entries [
 	header = lane.Header{Version: lane.Version, Lane: s.config.Lane, Secret: s.secret, Doubts: s.outbox.getDoubts()}
 	incarnation, _ := strconv.ParseUint(cursor.Outbox, 16, 64) // Another client's id is unknown, like 0.
 	isKnown := s.outbox.HasCursor(Cursor{incarnation, cursor.NextSequence})
-	if isKnown {
+	switch {
+	case isKnown:
 		header.First = cursor.NextSequence
-	} else if cursor.Outbox != "" && s.config.GetReplication == nil {
-		if err := s.discardCoverage(previous.LastClaimTime); err != nil {
-			return header, nil, err
-		}
+	case cursor.Outbox == "":
+	case s.config.GetReplication == nil:
+		err = s.discardCoverage(previous.LastClaimTime)
+	case !s.outbox.HasCursor(Cursor{Incarnation: incarnation}): // A crash can leave a later sequence of a known one.
+		err = s.config.OnUnknownIncarnation(previous.LastBatchTime)
+	}
+	if err != nil {
+		return header, nil, err
 	}
 	header.First, entries, err = s.outbox.Read(header.First)
 	if err == nil {

@@ -46,6 +46,9 @@ type SenderConfig struct {
 	// GetReplication is nil unless a peer has a second copy of the outbox, from which it recovers after a rollback. It
 	// returns whether Status.Coverage is known to hold, and the number of copies that a new line gets.
 	GetReplication func() (isReconciled bool, copyCount int)
+	// OnUnknownIncarnation accompanies GetReplication. It precedes the batch that replaces a gateway's cursor whose
+	// incarnation the outbox has never had, and gets lane.Reply.LastBatchTime.
+	OnUnknownIncarnation func(lastBatchTime time.Time) error
 	// CopyCount is reported without GetReplication. It is 0 for a till, which confirms to no one.
 	CopyCount int
 	// ListOutages, unless nil, returns the times at which the lane could not confirm, beyond Coverage.Downtimes.

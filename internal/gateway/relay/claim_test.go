@@ -259,6 +259,14 @@ func TestNoClaimCoversARefusedOrLostLine(t *testing.T) {
 			}
 			s.gateway.isDown.Store(false)
 			s.gateway.clockError.Store(0)
+			if seed%3 == 0 {
+				time.Sleep(15 * time.Second)
+				s.rebootOnSnapshot(random.IntN(len(s.machines)), func(setPeerCut func(bool)) {
+					s.gateway.isDown.Store(random.IntN(2) == 0)
+					setPeerCut(random.IntN(2) == 0)
+					time.Sleep(time.Second)
+				})
+			}
 			time.Sleep(15 * time.Second)
 			start := time.Now()
 			time.Sleep(15 * time.Second)

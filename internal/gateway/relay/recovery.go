@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strconv"
 	"time"
 
@@ -66,6 +67,7 @@ func (r *replicator) correctCoverage(e recovery) outbox.Coverage {
 		coverage = e.Coverage
 		// The observation can precede that check. This process's wall clock must not move a start that it has not set.
 		coverage.Unchecked.HasSince = coverage.Unchecked.HasSince && !r.watermark.hasCheckedSince()
+		coverage = coverage.InheritUnchecked()
 	}
 	coverage = r.watermark.restoreCoverage(coverage) // The peer may not have seen the last reconciliation.
 	isCopied := r.outbox.IsCopied()
@@ -74,12 +76,33 @@ func (r *replicator) correctCoverage(e recovery) outbox.Coverage {
 	case r.watermark.IsComplete, r.config.TrustsPeerSilence && r.outbox.HasCursor(e.WitnessedStart):
 		return coverage
 	case isRolledBack:
-	case r.wasIsolated, isCopied: // A power loss leaves the same disk as the return to a snapshot of that instant.
+	case r.wasIsolated.Load(), isCopied: // A power loss leaves the same disk as the return to a snapshot of that instant.
 		lossStart = r.downtime.Start
 	default:
+		r.trustsDisk = true
 		return coverage
 	}
 	return addLoss(r.config.Logger, coverage, lossStart, r.downtime.End)
+}
+
+// observeUnknownIncarnation implements outbox.SenderConfig.OnUnknownIncarnation. A batch that follows this disk's last
+// uptime shows that the disk is old, even if the peer has not seen that process. An earlier one is a former outbox's.
+func (r *replicator) observeUnknownIncarnation(lastBatchTime time.Time) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.downtime.Start.IsZero() || !lastBatchTime.After(r.downtime.Start):
+		return nil
+	case !r.isReconciled:
+		r.wasIsolated.Store(true)
+		stageIsolation(r.outbox, true)
+	case r.trustsDisk:
+		r.trustsDisk = false
+		r.outbox.UpdateCoverage(func(coverage outbox.Coverage) outbox.Coverage {
+			return addLoss(r.config.Logger, coverage, r.downtime.Start, r.downtime.End)
+		})
+	}
+	return errors.Join(r.outbox.CommitIfPossible(), r.watermark.recordCoverage(r.outbox))
 }
 
 func addLoss(logger *slog.Logger, coverage outbox.Coverage, start, end time.Time) outbox.Coverage {
@@ -180,8 +203,10 @@ func saveReconciliation(queue *outbox.Outbox, mark *watermark, coverage outbox.C
 // stages both when ctx ends.
 func (r *Relay) recordUptime(ctx context.Context) error {
 	// A step back of the clock is saved at once, since the next downtime starts at the saved time.
-	savedTime := r.outbox.GetTime()
-	for savedAt, wasIsolated := time.Now(), r.replicator != nil && r.replicator.wasIsolated; ctx.Err() == nil; {
+	// A gateway can correct the clock before this goroutine starts.
+	last := readDowntime(r.outbox, r.outbox.GetTime())
+	savedTime := slices.MaxFunc([]time.Time{last.Start, last.End}, time.Time.Compare)
+	for savedAt, wasIsolated := time.Now(), r.replicator != nil && r.replicator.wasIsolated.Load(); ctx.Err() == nil; {
 		select {
 		case <-time.After(isolationInterval):
 		case <-ctx.Done():
@@ -197,7 +222,7 @@ func (r *Relay) recordUptime(ctx context.Context) error {
 			}
 		}
 		// The isolation of an earlier process stays recorded until a reconciliation has accounted for it.
-		isIsolated := copyCount == 1 && ctx.Err() == nil || !isReconciled && r.replicator.wasIsolated
+		isIsolated := copyCount == 1 && ctx.Err() == nil || !isReconciled && r.replicator.wasIsolated.Load()
 		now := r.outbox.GetTime()
 		if isIsolated == wasIsolated && time.Since(savedAt) < uptimeInterval && !now.Before(savedTime) && ctx.Err() == nil {
 			continue

@@ -114,6 +114,7 @@ func (r *Relay) prepareDelivery(openedAt time.Time) (err error) {
 	} else {
 		r.replicator, err = newReplicator(r, lastDowntime, openedAt)
 		delivery.GetReplication = r.replicator.getReplication
+		delivery.OnUnknownIncarnation = r.replicator.observeUnknownIncarnation
 	}
 	r.sender = outbox.NewSender(r.outbox, delivery)
 	return err

@@ -43,8 +43,8 @@ type replicator struct {
 	early     *earlyCopies
 	// getStagedThrough is outbox.Sender.GetStagedThrough.
 	getStagedThrough func() time.Time
-	// wasIsolated is the isolationAnnotation at the start.
-	wasIsolated bool
+	// wasIsolated is the isolationAnnotation at the start, or is set by observeUnknownIncarnation.
+	wasIsolated atomic.Bool
 	savedUptime atomic.Pointer[time.Time]
 	// openedAt is by the system clock, like all times of the lease.
 	openedAt time.Time
@@ -62,7 +62,9 @@ type replicator struct {
 	witness lease.Witness
 	// isReconciled is set once this incarnation has the peer's entries, and has corrected its outbox's coverage.
 	isReconciled bool
-	lastSeen     observation
+	// trustsDisk is set if the reconciliation had no evidence about this disk's age, and has added no loss.
+	trustsDisk bool
+	lastSeen   observation
 	// hasSeenPeer is set once this incarnation has updated lastSeen.
 	hasSeenPeer bool
 	// The peer's incarnation has the entries of peerVector, and durably all before replicatedSequence.
@@ -90,11 +92,12 @@ func newReplicator(relay *Relay, lastDowntime downtime, openedAt time.Time) (*re
 	r := &replicator{
 		config: relay.config, outbox: queue, downtime: lastDowntime, progressed: make(chan struct{}),
 		openedAt: openedAt, peerRestarted: make(chan struct{}, 1), watermark: relay.watermark, outages: relay.outages,
-		early: early, wasIsolated: string(queue.GetAnnotations()[isolationAnnotation]) == "true",
+		early:            early,
 		onChange:         func() { relay.sender.Wake() },
 		deliverDay:       relay.deliverDay,
 		getStagedThrough: func() time.Time { return relay.sender.GetStagedThrough() },
 	}
+	r.wasIsolated.Store(string(queue.GetAnnotations()[isolationAnnotation]) == "true")
 	if saved := queue.GetAnnotations()[peerAnnotation]; saved != nil {
 		return r, json.Unmarshal(saved, &r.lastSeen)
 	}
