@@ -33,10 +33,7 @@ func (o *Outbox) GetMaxBytes() int64 { return o.config.MaxBytes }
 
 // DeleteExpired deletes the delivered entries that are older than Config.Retention.
 func (o *Outbox) DeleteExpired() error {
-	if err := o.deleteSegments(0); !errors.Is(err, ErrFull) {
-		return err
-	}
-	return nil
+	return o.finishCommit(o.deleteSegments(0))
 }
 
 // hasSpace reports whether byteCount more bytes of entries, with the state record and the padding of a new segment,

@@ -159,21 +159,22 @@ func (o *Outbox) recoverState(deleted deletion, lost []txlog.Range) error {
 	if err := errors.Join(o.buildIndex(), o.detectCopy()); err != nil {
 		return err
 	}
-	return o.CommitIfPossible()
+	return o.finishCommit(o.Commit())
 }
 
 // detectCopy notices a directory that was restored or copied file by file. It can lack any later entry, and no gateway
 // need have seen one. A tool that skips unchanged files still replaces the high-water mark.
 func (o *Outbox) detectCopy() error {
 	creationTime, err := o.log.GetCreationTime()
-	if o.state.CreationTime != 0 && creationTime != 0 && o.state.CreationTime != creationTime {
+	isOverwritten, markerError := o.hasLaterEndMarker()
+	if isOverwritten || o.state.CreationTime != 0 && creationTime != 0 && o.state.CreationTime != creationTime {
 		o.state.IsCopied = true
 	}
 	if o.state.IsCopied && !o.config.CorrectsCopy {
 		o.state.Coverage, o.state.IsCopied = o.state.Coverage.restartAt(o.clock.openedWall), false
 	}
 	o.state.CreationTime = creationTime
-	return err
+	return errors.Join(err, markerError)
 }
 
 // buildIndex numbers the intact entries so that they end at state.NextSequence.
@@ -206,7 +207,7 @@ func (o *Outbox) Close() error {
 	o.mutex.Lock()
 	o.isStateChanged = true // This saves DeliveredSequence.
 	o.mutex.Unlock()
-	err := o.CommitIfPossible()
+	err := o.finishCommit(o.Commit())
 	o.logMutex.Lock()
 	defer o.logMutex.Unlock()
 	_ = o.setFailure(fs.ErrClosed)
