@@ -2,6 +2,8 @@ package chain
 
 import (
 	"cmp"
+	"encoding/json"
+	"hash/crc32"
 	"iter"
 	"slices"
 
@@ -46,6 +48,16 @@ func subtractLanes(lanes, others []Lane) []Lane {
 
 // AreLanesEqual reports whether a and b have the same entries, in any order.
 func AreLanesEqual(a, b []Lane) bool { return len(subtractLanes(a, b))+len(subtractLanes(b, a)) == 0 }
+
+// HashLanes returns a checksum of lanes in any order, which is 0 only without lanes.
+func HashLanes(lanes []Lane) uint32 {
+	if len(lanes) == 0 {
+		return 0
+	}
+	sorted := slices.SortedFunc(slices.Values(lanes), func(a, b Lane) int { return cmp.Compare(a.ID, b.ID) })
+	encoded, _ := json.Marshal(sorted) // It has only strings and days.
+	return max(crc32.ChecksumIEEE(encoded), 1)
+}
 
 // EditLanes replaces the store's lanes in a successor of the catalog of revision. The oldest edits that it drops become
 // the removal of a lane without an id, which no outbox can report.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/cellstore"
@@ -172,6 +173,7 @@ func (e *engine) buildSummary() *wire.Summary {
 		RevisableSince:    int32(e.builder.revisableSince),
 		ClosedDay:         int32(e.builder.closedDay),
 		LaneRevision:      e.store.GetLaneRevision(),
+		LaneDigest:        chain.HashLanes(e.store.Lanes),
 		LongerWindowDays:  int32(e.state.LongerWindowDays),
 		LongerWindowEnd:   e.state.LongerWindowEnd,
 	}

@@ -301,6 +301,9 @@ type Summary struct {
 	// The gaps and caveats reflect each edit of the store's lanes that has changed a catalog of a lower revision. If it is
 	// 0, chain_revision counts. Only the writer's successor reads it.
 	LaneRevision uint64 `protobuf:"varint,30,opt,name=lane_revision,json=laneRevision,proto3" json:"lane_revision,omitempty"`
+	// A checksum of the lanes that the writer has expected, by which its successor notices an edit that the catalog does
+	// not record. It is 0 if the writer has no lanes, or is of release 0.5.0.
+	LaneDigest uint32 `protobuf:"fixed32,40,opt,name=lane_digest,json=laneDigest,proto3" json:"lane_digest,omitempty"`
 	// Set if released_through was ahead of the clock of the aggregator that got this version, so that it orders nothing.
 	// Like epoch, it is no part of a version's content.
 	IsClockAhead bool `protobuf:"varint,31,opt,name=is_clock_ahead,json=isClockAhead,proto3" json:"is_clock_ahead,omitempty"`
@@ -504,6 +507,13 @@ func (x *Summary) GetClosedDay() int32 {
 func (x *Summary) GetLaneRevision() uint64 {
 	if x != nil {
 		return x.LaneRevision
+	}
+	return 0
+}
+
+func (x *Summary) GetLaneDigest() uint32 {
+	if x != nil {
+		return x.LaneDigest
 	}
 	return 0
 }
@@ -1217,7 +1227,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xd4\b\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xf5\b\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1245,7 +1255,9 @@ const file_state_proto_rawDesc = "" +
 	"\x11longer_window_end\x18\x1c \x01(\x03R\x0flongerWindowEnd\x12\x1d\n" +
 	"\n" +
 	"closed_day\x18\x1d \x01(\x05R\tclosedDay\x12#\n" +
-	"\rlane_revision\x18\x1e \x01(\x04R\flaneRevision\x12$\n" +
+	"\rlane_revision\x18\x1e \x01(\x04R\flaneRevision\x12\x1f\n" +
+	"\vlane_digest\x18( \x01(\aR\n" +
+	"laneDigest\x12$\n" +
 	"\x0eis_clock_ahead\x18\x1f \x01(\bR\fisClockAhead\x12)\n" +
 	"\x10final_retirement\x18  \x01(\x04R\x0ffinalRetirement\"\xfc\x03\n" +
 	"\x06Caveat\x12\x14\n" +
