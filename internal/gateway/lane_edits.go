@@ -97,13 +97,27 @@ func (e *engine) adoptLaneEdits(base *wire.Summary, missingDays daySet) {
 	} else { // The writer may not have known this disk's last edit, which the catalog does not date.
 		e.applyLaneEdit(edits.Previous, e.store.Lanes, base.RecordingSince, mayHaveSales)
 	}
+	earliest := e.store.Lanes
 	for before, after := range e.store.IterateLaneEdits(cmp.Or(base.LaneRevision, base.ChainRevision)) {
 		e.applyLaneEdit(before, after, base.RecordingSince, mayHaveSales)
+		earliest = before
+	}
+	if e.mayHaveHadOtherLanes(base, earliest) { // No outbox can report a lane without an id.
+		e.applyLaneEdit(append(slices.Clone(earliest), chain.Lane{}), earliest, base.RecordingSince, mayHaveSales)
 	}
 	if base.ChainRevision == e.catalog.Revision {
 		missingDays = missingDays.intersect(e.listOutsideDays())
 	}
 	edits.MissingDays.addAll(missingDays)
+}
+
+// mayHaveHadOtherLanes reports whether an edit that the catalog does not record, as by the command of release 0.5.0,
+// may separate the lanes of the writer of base from recorded, the catalog's lanes without the edits that it lacked.
+func (e *engine) mayHaveHadOtherLanes(base *wire.Summary, recorded []chain.Lane) bool {
+	if base.LaneDigest == 0 {
+		return len(recorded) > 0 && base.ChainRevision < e.catalog.Revision
+	}
+	return base.ChainRevision <= e.catalog.Revision && base.LaneDigest != chain.HashLanes(recorded)
 }
 
 func listExpectedLanes(lanes []chain.Lane, day cell.Day) (ids []string) {
