@@ -102,3 +102,27 @@ func TestBackdatedEndOfAReportingLaneAwaitsItsNextClaim(t *testing.T) {
 		}
 	}
 }
+
+func TestLaneThatDiesBeforeTheEditThatEndsItFlagsTheWindow(t *testing.T) {
+	const claimTime = 3*oneDay + 10*time.Hour
+	for _, hasTakeover := range []bool{false, true} {
+		s := newSyncedLaneStore(t)
+		s.a.lines = append(s.a.lines, s.b.lines...) // Lane a has copies of the released sales.
+		s.reportUntil(claimTime, s.a, s.b)
+		s.advanceTo(claimTime + 5*time.Second) // Lane b confirms a late sale of day 1, and dies.
+		s.editLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b", To: new(getTestDay(2))})
+		s.requireNoError(s.SetCatalog(s.config.Catalog))
+		s.syncAsNewProcess()
+		if hasTakeover {
+			s.replaceDisk(nil)
+			s.syncAsNewProcess()
+		}
+		for _, sinceStart := range []time.Duration{claimTime + time.Minute, claimTime + 5*time.Hour, 5 * oneDay} {
+			s.reportUntil(sinceStart, s.a)
+			s.closeWithRecordedCounts(2, int(sinceStart/oneDay)-1)
+			if !s.isFlagged(1) {
+				t.Errorf("hasTakeover=%t: day 1 is exact at %s; the gaps are %q", hasTakeover, sinceStart, s.formatGaps())
+			}
+		}
+	}
+}

@@ -205,6 +205,7 @@ func (e *engine) refreshCaveats() error {
 	e.builder.caveats = nil
 	temporary := slices.Concat(
 		convertCaveats(e.buffer.ListOpenCaveats()), e.listRecoveryCaveats(), e.refreshUnverifiedCaveats())
+	temporary = append(temporary, e.listAwaitedCaveats()...)
 	if editedDays := e.state.Lanes.Edits.Days; len(editedDays) > 0 {
 		temporary = append(temporary, newOutsideCaveat(editedDays))
 	}

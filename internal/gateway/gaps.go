@@ -88,6 +88,7 @@ func (e *engine) refreshCoverage() {
 		e.builder.gaps[reason].removeAll(e.state.VerifiedDays)
 	}
 	e.refreshRecordingSince()
+	e.checkAwaitedClaims()
 	e.refreshLaneCoverage()
 	e.listOverdueVoids()
 	e.listDirectPosts()

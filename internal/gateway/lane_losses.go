@@ -9,7 +9,9 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/lane"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 const (
@@ -58,18 +60,32 @@ func (e *engine) noteAbandonedTime(id string, day cell.Day) {
 	}
 }
 
-// checkAwaitedClaims forgets each awaited span that its lane has claimed, and makes an overdue one a loss.
+// checkAwaitedClaims forgets each awaited span that its lane has claimed, and makes an overdue one a loss. It waits
+// for a release, since the time of a claim can be that of a sale.
 func (e *engine) checkAwaitedClaims() {
 	awaited := e.state.Lanes.Losses.Awaited
 	for id, span := range awaited {
 		switch through := time.UnixMilli(span.Through); {
 		case !e.state.Lanes.Cursors[id].GetThrough().Before(through):
 			delete(awaited, id)
+			e.needsCheckpoint = true
 		case e.clock.now.Sub(through) > awaitedClaimTimeout:
 			delete(awaited, id)
 			e.addUnreportedLoss(time.UnixMilli(span.Since), through)
 		}
 	}
+}
+
+// listAwaitedCaveats flags the days that a loss of the awaited spans would. A successor adopts these for good.
+func (e *engine) listAwaitedCaveats() []caveatDays {
+	var days daySet
+	for _, span := range e.state.Lanes.Losses.Awaited {
+		days.add(e.getFirstDoubtfulDay(time.UnixMilli(span.Since).Unix()), e.getDay(time.UnixMilli(span.Through).Unix()))
+	}
+	if days.remove(0, e.getDay(e.builder.recordingSince)-1); len(days) == 0 {
+		return nil
+	}
+	return []caveatDays{newOutsideCaveat(days), {privacy.Caveat{Kind: wire.Caveat_UNVERIFIED, IsUnconditional: true}, days}}
 }
 
 // noteEndedLanes follows each release. A lane has one more day after its last to report that.
@@ -119,7 +135,6 @@ func (e *engine) flagLaneLosses() error {
 	if !e.hasClaimed || e.builder.recordingSince == 0 {
 		return nil
 	}
-	e.checkAwaitedClaims()
 	losses := &e.state.Lanes.Losses
 	spans := losses.Unreported
 	for id, cursor := range e.state.Lanes.Cursors {
