@@ -115,7 +115,7 @@ func (e *engine) adoptLaneEdits(base *wire.Summary, missingDays daySet) {
 // may separate the lanes of the writer of base from recorded, the catalog's lanes without the edits that it lacked.
 func (e *engine) mayHaveHadOtherLanes(base *wire.Summary, recorded []chain.Lane) bool {
 	if base.LaneDigest == 0 {
-		return len(recorded) > 0 && base.ChainRevision < e.catalog.Revision
+		return len(recorded) > 0 && cmp.Or(base.LaneRevision, base.ChainRevision) < e.catalog.Revision
 	}
 	return base.ChainRevision <= e.catalog.Revision && base.LaneDigest != chain.HashLanes(recorded)
 }
