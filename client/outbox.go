@@ -94,7 +94,13 @@ func OpenOutbox(config OutboxConfig) (*Outbox, error) {
 
 // Append returns once all of transactions are on this machine's disk. It waits for no gateway. After ErrOutboxFull,
 // nothing is saved. After an error of the disk, call Close and OpenOutbox, and append the same transactions again.
+// Unless the store has tills_retry, the lane is missing for the time of an error.
 func (o *Outbox) Append(transactions ...Transaction) (err error) {
+	defer func() {
+		if err != nil {
+			o.queue.RecordRefusal()
+		}
+	}()
 	lines := make([][]byte, len(transactions))
 	var latestTime time.Time
 	for index, transaction := range transactions {

@@ -90,6 +90,8 @@ type Outbox struct {
 	// appended is closed and replaced when a till's lines are staged.
 	appended chan struct{}
 	failure  error
+	// lastRefusal ends the time that state.RefusingSince begins.
+	lastRefusal time.Time
 	// committedDoubts is the durable state.Doubts.
 	committedDoubts string
 	isCommitting    bool
@@ -148,6 +150,7 @@ func (o *Outbox) recoverState(deleted deletion, lost []txlog.Range) error {
 		o.state.Start, o.state.DeletedBefore = deleted.start, deleted.before
 	}
 	o.state.Coverage = o.state.Coverage.InheritUnchecked()
+	o.recoverRefusals()
 	o.isDamaged = o.state.startIncarnation(lost, o.clock.openedWall)
 	last := len(o.state.Incarnations) - 1
 	o.incarnation, o.needsWholeState = o.state.Incarnations[last].Incarnation, last == 0
@@ -205,6 +208,7 @@ func (o *Outbox) buildIndex() error {
 // Close commits what is staged, and closes the files.
 func (o *Outbox) Close() error {
 	o.mutex.Lock()
+	o.endRefusals()
 	o.isStateChanged = true // This saves DeliveredSequence.
 	o.mutex.Unlock()
 	err := o.finishCommit(o.Commit())
