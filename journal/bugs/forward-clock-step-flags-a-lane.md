@@ -5,5 +5,6 @@
 - **Cause.** `isPause` takes such a step for a suspension.
 - **Why no fix is possible.** In one history, both machines' clocks are two minutes slow, and NTP steps them forward. In the other, their host suspends both for two minutes, a till fails to post a sale, and NTP steps them after the resumption. The monotonic and boot clocks show no time in either, and no request arrives. While the store is offline, no outside clock has timed the interval. Only the second history lacks a sale.
 - **Failed attempt.** [A higher threshold](clock-step-makes-relay-downtime.md) only [hid the suspensions below it](short-suspension-hides-refused-sales.md).
+- **Considered, not built.** Letting a gateway's reply refute the pause. A gateway on the suspended host whose clock is not corrected yet gives the same reply, and a claim cannot be retracted. Where both relays' clocks step, those of the gateways beside them step too.
 - **Method.** The clocks of a `synctest` bubble cannot diverge, so the test passes a wall clock step to `isPause` and applies its verdict.
 - **Test.** `relay.TestForwardClockStepOfBothRelaysFlagsNothing`, expected to fail.

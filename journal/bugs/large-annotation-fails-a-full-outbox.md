@@ -1,7 +1,9 @@
-# A large annotation fails an outbox on a full disk
+# A large annotation failed an outbox on a full disk
 
 - **Found by** an author of the fixes of 0.6.0 (a model), by reading.
-- **State.** Open. No fix was built.
-- **Symptom.** A commit with a line and an annotation of 40,000 bytes meets a full disk, and the outbox fails until its next open. The line is not confirmed.
-- **Cause.** [Space is allocated](full-disk-ends-relay.md) before a line is staged, with 4 KiB for annotations. `StageAnnotation` allocates none, and cannot refuse. By reading, a copy-on-write file system and the day's new segment fail the same way; neither has a test.
-- **Tests.** `outbox.TestLargeAnnotationOnAFullDiskDoesNotFailTheOutbox`
+- **Symptom.** A commit with a line and an annotation of 40,000 bytes met a full disk, and the outbox failed until its next open. The line was not confirmed.
+- **Cause.** [Space is allocated](full-disk-ends-relay.md) before a line is staged, with 4 KiB for annotations. `StageAnnotation` allocates none, and cannot refuse.
+- **Fix.** A commit allocates its other records before it writes. If that fails, it saves only the staged lines and the state, and returns `ErrFull`. Later lines are refused until the annotations are saved.
+- **Considered and rejected.** Counting the staged annotations when a line is staged: one can follow the line, and share its commit.
+- **Not covered.** By reading, a line that is staged while the day's new segment starts on a full disk still fails the outbox. So does [a refused overwrite](refused-overwrite-fails-an-outbox.md).
+- **Tests.** `outbox.TestLargeAnnotationOnAFullDiskDoesNotFailTheOutbox`; `outbox.TestOutboxThatFillsItsDiskKeepsExactlyTheConfirmedLines` now stages annotations.

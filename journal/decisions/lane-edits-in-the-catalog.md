@@ -11,6 +11,6 @@ A successor must apply exactly the lane edits that its predecessor had not. One 
 
 The summary has its own `lane_revision`. `chain_revision` does not do: an announcement has the new one with the old gaps, and a fork can have a higher one without the edit.
 
-An edit by the command of 0.5.0 has no record. A successor with an older bundle then applies it to the present unless the writer had the current revision, which can only add a gap. One with a newer bundle cannot see it.
+An edit by the command of 0.5.0 has no record. A successor with an older bundle then applies it to the present unless the writer had the current revision, which can only add a gap. One with a newer bundle notices it by [a checksum in the summary](../bugs/unrecorded-lane-edit-hides-unsent-sales.md).
 
 Costs: about 60 bytes in a store's entry for each edit, and 3 to 8 bytes in each summary of a store with lanes.
