@@ -85,7 +85,8 @@ func (e *engine) listAwaitedCaveats() []caveatDays {
 	if days.remove(0, e.getDay(e.builder.recordingSince)-1); len(days) == 0 {
 		return nil
 	}
-	return []caveatDays{newOutsideCaveat(days), {privacy.Caveat{Kind: wire.Caveat_UNVERIFIED, IsUnconditional: true}, days}}
+	unverified := privacy.Caveat{Kind: wire.Caveat_UNVERIFIED, IsUnconditional: true}
+	return []caveatDays{newOutsideCaveat(days), {unverified, days}}
 }
 
 // noteEndedLanes follows each release. A lane has one more day after its last to report that.

@@ -52,7 +52,7 @@ func TestNoClaimCoversARefusalUnlessTillsRetry(t *testing.T) {
 				f.deliverTo(gateway)
 				for _, refusalTime := range refusalTimes {
 					if gateway.cursor.Covers(refusalTime, refusalTime.Add(time.Second)) != tillsRetry {
-						t.Fatalf("%s, tillsRetry=%t: the cursor is %+v for a refusal at %s", name, tillsRetry, gateway.cursor, refusalTime)
+						t.Fatalf("%s, tillsRetry=%t: cursor %+v, refusal at %s", name, tillsRetry, gateway.cursor, refusalTime)
 					}
 				}
 				if !gateway.cursor.Covers(before, before.Add(time.Minute)) ||
