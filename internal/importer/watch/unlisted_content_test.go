@@ -163,3 +163,14 @@ func TestEmptyJournalOfAnotherLaneIsNoCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestNewEmptyJournalOfAnotherLaneIsNoCopy(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[\] are gaps, expected \[0\]`) {
+		return
+	}
+	runFixture(t, func(f *fixture) {
+		f.truncateUnusedFile("lane1.csv", "lane2.csv")
+		f.appendText("lane3.csv", "")
+		f.requireGaps(3*rotationDelay, 0)
+	})
+}
