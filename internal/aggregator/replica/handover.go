@@ -157,8 +157,13 @@ func (n *Node) recordFormerWrite(s *store) {
 	isListed := slices.ContainsFunc(n.formerShards, func(former formerShard) bool {
 		return slices.ContainsFunc(former.entries, func(e *wire.Entry) bool { return e.Store == s.code })
 	})
-	if summary, _ := n.Disk.GetRecord(s.code); summary != nil && n.getStore(s.code) == nil && !isListed {
+	summary, _ := n.Disk.GetRecord(s.code)
+	switch code := n.catalog.Stores[s.code].Shard; {
+	case isListed || n.getStore(s.code) != nil:
+	case summary != nil:
 		n.startIncarnation()
+	case !n.isFormerStore(s.code) && !n.hasFormerWrite(code): // A later fsync can still save a write that has failed.
+		n.Disk.DropShards([]chain.ShardCode{code}, n.catalogDigest)
 	}
 }
 

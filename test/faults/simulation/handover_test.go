@@ -82,13 +82,17 @@ func runHandoverSeed(seed uint64) *scheduler {
 	w.runUntil(w.now + 6*time.Second) // A former replica can still be paused.
 	clear(w.hasSkippedMove[:])
 	w.checkDurability()
+	w.checkFormerReplicasAreEmpty()
+	return w.scheduler
+}
+
+func (w *world) checkFormerReplicasAreEmpty() {
 	for store := range chain.StoreCode(storeCount) {
 		isFormer := func(a *aggregator) bool { return a.durable[store] != nil && !isMember(w.catalog, store, a.id) }
 		if index := slices.IndexFunc(w.aggregators, isFormer); index >= 0 {
 			w.reportFailure("%s never deletes store %d", w.aggregators[index].id, store)
 		}
 	}
-	return w.scheduler
 }
 
 func TestPromisesHoldWhenPlacementsSkipMoves(t *testing.T) {
