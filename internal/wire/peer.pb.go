@@ -881,7 +881,7 @@ func (x *Status) GetIsCatalogUnrecovered() bool {
 // FormerStores lists the states that the sender keeps of the receiver's stores, of which the sender is no replica.
 type FormerStores struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each has only store, epoch, version and promised_epoch.
+	// Each has only store, epoch, version, promised_epoch and skipped_from.
 	Entries       []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1095,7 +1095,10 @@ type Entry struct {
 	// Summary.digest of that version, or 0 from an earlier release.
 	Digest uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The replica has been without any state of the store, or has found its WAL damaged, and has not been ready since.
-	WasEmpty      bool `protobuf:"varint,11,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
+	WasEmpty bool `protobuf:"varint,11,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
+	// The XXH3-64 of the sorted ids, joined by commas, of the replicas that the shard has left without any move that the
+	// sender has seen, or 0. A replica resets it once it has seen a ready majority. It is never saved.
+	SkippedFrom   uint64 `protobuf:"fixed64,12,opt,name=skipped_from,json=skippedFrom,proto3" json:"skipped_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,6 +1208,13 @@ func (x *Entry) GetWasEmpty() bool {
 		return x.WasEmpty
 	}
 	return false
+}
+
+func (x *Entry) GetSkippedFrom() uint64 {
+	if x != nil {
+		return x.SkippedFrom
+	}
+	return 0
 }
 
 // Fetch asks for the days that changed after from_version or, with a manifest, for those that differ from it.
@@ -1469,7 +1479,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bPREPARED\x10\x02\x12\r\n" +
 	"\tCOMMITTED\x10\x03\x12\x0e\n" +
 	"\n" +
-	"CANCELLING\x10\x04\"\xd0\x02\n" +
+	"CANCELLING\x10\x04\"\xf3\x02\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1483,7 +1493,8 @@ const file_peer_proto_rawDesc = "" +
 	"lost_epoch\x18\t \x01(\x04R\tlostEpoch\x12\x16\n" +
 	"\x06digest\x18\n" +
 	" \x01(\x06R\x06digest\x12\x1b\n" +
-	"\twas_empty\x18\v \x01(\bR\bwasEmpty\"\x92\x01\n" +
+	"\twas_empty\x18\v \x01(\bR\bwasEmpty\x12!\n" +
+	"\fskipped_from\x18\f \x01(\x06R\vskippedFrom\"\x92\x01\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x121\n" +
