@@ -18,7 +18,7 @@ The disks and messages are the same whether the survivor was behind or not, so b
 
 The promise is 2,000 epochs higher, not a restore's 3,000, so that a later restore of an older backup still outranks the gateway's next epochs.
 
-Four cases need no refusal: a survivor that has committed an exclusion holds every ack, so does a majority of former replicas, so does a [final state from a backup](../bugs/rolling-restore-strands-retired-stores.md), and replicas that all lack a store answer that it is missing.
+Four cases need no refusal: a survivor that has committed an exclusion holds every ack, so does a majority of former replicas [after a skipped move](skipped-move-evidence.md), so does a [final state from a backup](../bugs/rolling-restore-strands-retired-stores.md), and replicas that all lack a store answer that it is missing.
 
 A [damaged WAL](../bugs/damaged-wal-hides-a-majority-loss.md) counts as an empty disk.
 
@@ -31,4 +31,4 @@ A [damaged WAL](../bugs/damaged-wal-hides-a-majority-loss.md) counts as an empty
 
 ## What remains
 
-A majority of *old* disks shows nothing. Its disks and messages equal those of an ordinary restart of the cluster, which must answer for offline stores. The outdated copies of [two former replicas](../bugs/two-former-replicas-hide-a-majority-loss.md) act like such disks.
+A majority of *old* disks shows nothing. Its disks and messages equal those of an ordinary restart of the cluster, which must answer for offline stores.

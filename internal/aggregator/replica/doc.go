@@ -58,6 +58,7 @@
 //	R5         placement.go         no replica recovers under a placement that its shard has left
 //	R7         majority_loss.go     no store is answered after a majority has visibly lost it
 //	H1, H2     handover.go          a shard changes owners only by a copy
+//	H3         skipped_move.go      no outdated copy of a former replica hides a majority loss
 //	Q1         quorum.go            no quorum mixes a lost vote with one from after its recovery
 //	E1, E2     exclusion_rules.go   no decision depends on an excluded replica
 //	F1, F2     conflict.go          a fenced gateway's dates are a gap

@@ -30,6 +30,8 @@ type handoverState struct {
 	formerSequence uint64
 	// formerWriters lists the stores that have moved away during a write, until it ends.
 	formerWriters []*store
+	// formerSkipDigests has the entry.skippedFrom with which each store has left this process, unless that is 0.
+	formerSkipDigests map[chain.StoreCode]uint64
 }
 
 // peerHandover is the part of a peer's report that concerns former replicas.
@@ -47,6 +49,7 @@ type formerState struct {
 	peer          *peer
 	head          crdt.Head
 	promisedEpoch uint64
+	skippedFrom   uint64
 	// isRejected means that R4 forbids the state.
 	isRejected bool
 }
@@ -59,8 +62,10 @@ func (n *Node) loadFormerShards() {
 			continue
 		}
 		if summary, promise := n.Disk.GetRecord(store.Code); summary != nil {
-			entries[store.Shard] = append(entries[store.Shard],
-				&wire.Entry{Store: store.Code, Epoch: summary.Epoch, Version: summary.Version, PromisedEpoch: promise.Epoch})
+			entries[store.Shard] = append(entries[store.Shard], &wire.Entry{
+				Store: store.Code, Epoch: summary.Epoch, Version: summary.Version, PromisedEpoch: promise.Epoch,
+				SkippedFrom: n.formerSkipDigests[store.Code],
+			})
 		}
 	}
 	var formerShards []formerShard
@@ -158,12 +163,10 @@ func (n *Node) recordFormerWrite(s *store) {
 		return slices.ContainsFunc(former.entries, func(e *wire.Entry) bool { return e.Store == s.code })
 	})
 	summary, _ := n.Disk.GetRecord(s.code)
-	switch code := n.catalog.Stores[s.code].Shard; {
-	case isListed || n.getStore(s.code) != nil:
-	case summary != nil:
+	// The deletion of an empty shard has waited for its last write. A later fsync can still save one that has failed.
+	isLast := !n.hasFormerWrite(n.catalog.Stores[s.code].Shard)
+	if (summary != nil || isLast) && n.getStore(s.code) == nil && !isListed {
 		n.startIncarnation()
-	case !n.isFormerStore(s.code) && !n.hasFormerWrite(code): // A later fsync can still save a write that has failed.
-		n.Disk.DropShards([]chain.ShardCode{code}, n.catalogDigest)
 	}
 }
 
@@ -183,7 +186,8 @@ func (n *Node) setFormerStates(p *peer, entries []*wire.Entry) (changed []*store
 	for _, e := range entries {
 		if s := n.getStore(e.Store); s != nil {
 			head := crdt.Head{Epoch: e.Epoch, Version: e.Version}
-			s.formers = append(s.formers, formerState{peer: p, head: head, promisedEpoch: e.PromisedEpoch})
+			s.formers = append(s.formers,
+				formerState{peer: p, head: head, promisedEpoch: e.PromisedEpoch, skippedFrom: e.SkippedFrom})
 			p.uncopiedCounts[s.shard.code]++
 			changed = append(changed, s)
 		}

@@ -14,18 +14,15 @@ import (
 
 // hasLostMajority reports whether R7 applies to s, which has merged its peers' states.
 func (n *Node) hasLostMajority(s *store) bool {
-	sh, acceptedEpoch := s.shard, n.catalog.Stores[s.code].AcceptedEpoch
-	empty := s.selectEntries(func(e *entry) bool { return e.wasEmpty }) | sh.lost
+	sh, acceptedEpoch, empty := s.shard, n.catalog.Stores[s.code].AcceptedEpoch, s.selectEmpty()
 	// An excluded replica can bring a state later.
 	mayHaveState := s.summary != nil ||
 		s.local.promise.Epoch > acceptedEpoch && !(sh.selectReported()|sh.lost).Includes(sh.Current)
 	if !mayHaveState || sh.hasSoleReplica() || !empty.HasMajorityOf(sh.Current) || !empty.HasMajorityOf(sh.Next) {
 		return false
 	}
-	// By E2, a committed member holds every ack. So does a majority of the former replicas after a skipped move (H2).
-	// Members do not add to those, since they may never have shared a quorum with them.
-	return sh.FindCommittedSet() == 0 && 2*len(s.formers) <= sh.Current.CountMembers() &&
-		!IsFinal(s.summary, &n.catalog.Stores[s.code])
+	// By E2, a committed member holds every ack. So do the former replicas after a skipped move (H2, H3).
+	return sh.FindCommittedSet() == 0 && s.findSkippedMove() == 0 && !IsFinal(s.summary, &n.catalog.Stores[s.code])
 }
 
 // promiseRestoredEpoch takes the next step of R7, and reports whether s may become ready.

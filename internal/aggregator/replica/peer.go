@@ -215,13 +215,14 @@ func (n *Node) setPeerEntries(p *peer, entries []*wire.Entry) []*store {
 		}
 		if m := s.shard.getMember(p); m != nil {
 			n.setEntry(s, m, entry{
-				head:      crdt.Head{Epoch: e.Epoch, Version: e.Version},
-				announced: crdt.Head{Epoch: e.AnnouncedEpoch, Version: e.AnnouncedVersion},
-				promise:   crdt.Promise{Epoch: e.PromisedEpoch, Claimant: e.Claimant},
-				isReady:   e.Ready,
-				lostEpoch: e.LostEpoch,
-				digest:    e.Digest,
-				wasEmpty:  e.WasEmpty,
+				head:        crdt.Head{Epoch: e.Epoch, Version: e.Version},
+				announced:   crdt.Head{Epoch: e.AnnouncedEpoch, Version: e.AnnouncedVersion},
+				promise:     crdt.Promise{Epoch: e.PromisedEpoch, Claimant: e.Claimant},
+				isReady:     e.Ready,
+				lostEpoch:   e.LostEpoch,
+				digest:      e.Digest,
+				wasEmpty:    e.WasEmpty,
+				skippedFrom: e.SkippedFrom,
 			})
 			changed = append(changed, s)
 		}

@@ -71,7 +71,9 @@ func (n *Node) recoverStore(s *store) {
 	if n.hasLostMajority(s) && !n.promiseRestoredEpoch(s) {
 		return
 	}
-	n.updateLocalEntry(s, func(e *entry) { e.isReady, e.announced, e.lostEpoch = true, e.head, e.getMinEpoch() })
+	n.updateLocalEntry(s, func(e *entry) {
+		e.isReady, e.announced, e.lostEpoch, e.skippedFrom = true, e.head, e.getMinEpoch(), s.findSkippedMove()
+	})
 }
 
 // hasMergedReadyQuorum reports whether s holds all that a quorum of ready peers does. That shares a member with each

@@ -20,6 +20,8 @@ type entry struct {
 	announced crdt.Head
 	// lostEpoch is the highest epoch of which the replica may have lost states that no other replica had.
 	lostEpoch uint64
+	// skippedFrom is a digest of the replicas that the shard has left without a move, for as long as H3 allows, or 0.
+	skippedFrom uint64
 	// wasEmpty means that the replica has been without any state, or has had a damaged WAL, and has not been ready since.
 	wasEmpty bool
 	// isReady is set by recoverStore. Until then the replica casts no vote, and covers no barrier.
@@ -123,6 +125,7 @@ func (n *Node) advanceStore(s *store) {
 	if !s.local.isReady {
 		n.recoverStore(s)
 	}
+	n.expireSkippedMove(s)
 	n.announceHead(s)
 	n.commitHeads(s)
 	n.startQueuedWrite(s)

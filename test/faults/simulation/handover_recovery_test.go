@@ -19,7 +19,7 @@ func TestNewReplicaAnswersNoEmptyStateAfterASkippedMove(t *testing.T) {
 
 // In these seeds a store's first write outlasts the move and fails, and a later fsync saves it.
 func TestFormerReplicaDeletesEveryStore(t *testing.T) {
-	for _, seed := range []uint64{207299, 224927} {
+	for _, seed := range []uint64{207299, 224927, 402806} {
 		if err := runHandoverSeed(seed).failure; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
@@ -44,4 +44,31 @@ func TestFormerReplicaDeletesAFirstWriteThatHasFailed(t *testing.T) {
 		w.checkFormerReplicasAreEmpty()
 		return w.scheduler
 	}, "ack")
+}
+
+// The gateway is offline, so a false majority loss would leave the store unavailable.
+func TestStoreIsAnsweredAfterASkippedMoveOfAMajority(t *testing.T) {
+	for _, replicas := range [][]string{{"c", "d", "e"}, {"d", "e", "f"}} {
+		w := newScriptedWorld(buildTwoGroupCatalog())
+		w.runScript("kill g0")
+		w.hasSkippedMove[0] = true
+		w.setShard(0, chain.Shard{Replicas: replicas})
+		w.runScript("wait 10s")
+		w.requireDescription(t, "d: holds 1, answers 1", "e: holds 1, answers 1")
+	}
+}
+
+// The new replicas ack a version that c misses, and the former ones never learn that they have copied the shard.
+func TestSkippedMoveHidesNoLaterMajorityLoss(t *testing.T) {
+	w := newScriptedWorld(buildTwoGroupCatalog())
+	w.hasSkippedMove[0] = true
+	w.setShard(0, chain.Shard{Replicas: []string{"c", "d", "e"}})
+	for w.aggregators[3].durable[0] == nil || w.aggregators[4].durable[0] == nil {
+		w.runUntil(w.events[0].time)
+	}
+	w.runScript("cut a c d e; cut b c d e; wait 1s; connect g0 d; cut c d e; release g0; wait 2s")
+	w.requireDescription(t, "g0: version 2, acked 2")
+	w.loseMajority()
+	w.runScript("kill g0; wipe d e; heal; start d e; wait 20s")
+	w.requireDescription(t, "d: holds 1, answers nothing", "e: holds 1, answers nothing")
 }

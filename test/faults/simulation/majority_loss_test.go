@@ -12,7 +12,6 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // loseMajority leaves the checks of answers, for a fault that removes a majority's copies of acked states by itself.
@@ -64,6 +63,8 @@ func (w *world) releaseVersionsUntil(stopTime time.Duration) {
 type majorityLossOptions struct {
 	// hasFormerReplica moves shard 0 first. The node that it has left returns with its copy from before the move.
 	hasFormerReplica bool
+	// hasTwoFormerReplicas moves shard 0 twice, and the minority may lose its disks too; see replaceTwoReplicas.
+	hasTwoFormerReplicas bool
 	// damagesWAL gives some of the majority a damaged WAL instead of an empty disk.
 	damagesWAL bool
 }
@@ -73,13 +74,24 @@ type majorityLossOptions struct {
 func runMajorityLossSeed(seed uint64, options majorityLossOptions) *scheduler {
 	random := rand.New(rand.NewPCG(seed, 12))
 	replicaCount := []int{3, 3, 5}[random.IntN(3)]
-	w := newWorld(random, getCatalogs()[replicaCount], true)
+	catalog := getCatalogs()[replicaCount]
+	if options.hasTwoFormerReplicas {
+		replicaCount, catalog = 3, buildTwoGroupCatalog()
+	}
+	w := newWorld(random, catalog, true)
 	w.runUntilConverged() // Replicas that all lack a store answer that it is missing, as in a new chain.
 	replicas, startedAt := w.aggregators[:replicaCount], time.Duration(0)
 	if options.hasFormerReplica {
 		w.aggregators[0].takeBackup()
 		w.moveShard(0, w.catalog.Placement.Shards[1].Replicas)
 		replicas, startedAt = w.aggregators[1:], w.now
+	}
+	var formerImages []aggregatorImage
+	losesMinority := false
+	if options.hasTwoFormerReplicas {
+		losesMinority = random.IntN(2) == 0
+		formerImages = w.replaceTwoReplicas(losesMinority || random.IntN(2) == 0)
+		replicas, startedAt = w.aggregators[2:5], w.now
 	}
 	w.drawNetworkRates()
 	w.releaseVersionsUntil(startedAt + 4*time.Second)
@@ -96,7 +108,10 @@ func runMajorityLossSeed(seed uint64, options majorityLossOptions) *scheduler {
 	for _, a := range w.aggregators {
 		w.cutGateways(a, time.Hour)
 	}
-	for _, index := range order[replicaCount/2:] {
+	if !losesMinority {
+		order = order[replicaCount/2:]
+	}
+	for _, index := range order {
 		a := replicas[index]
 		image, event := aggregatorImage{catalog: a.catalog}, "aggregator empty disk"
 		if options.damagesWAL && random.IntN(3) > 0 {
@@ -111,6 +126,10 @@ func runMajorityLossSeed(seed uint64, options majorityLossOptions) *scheduler {
 	if former := w.aggregators[0]; options.hasFormerReplica {
 		former.replaceDisk(former.backup)
 		w.crashAggregator("former replica returns", former)
+	}
+	for index, image := range formerImages {
+		w.aggregators[index].replaceDisk(image)
+		w.crashAggregator("former replica returns", w.aggregators[index])
 	}
 	w.scheduleRepeatedly(300*time.Millisecond<<random.IntN(4), w.injectOutage)
 	w.runUntil(startedAt + 15*time.Second)
@@ -133,6 +152,18 @@ func runMajorityLossSeed(seed uint64, options majorityLossOptions) *scheduler {
 	return w.scheduler
 }
 
+// replaceTwoReplicas moves shard 0 from a, b and c to c, d and e, and returns copies of the disks of a and b. That of b
+// is from between the two moves if isLatest, as if b had been down since. Otherwise both are from before the first.
+func (w *world) replaceTwoReplicas(isLatest bool) []aggregatorImage {
+	images := []aggregatorImage{w.aggregators[0].copyDisk(), w.aggregators[1].copyDisk()}
+	w.moveShard(0, []string{"b", "c", "d"})
+	if isLatest {
+		images[1] = w.aggregators[1].copyDisk()
+	}
+	w.moveShard(0, []string{"c", "d", "e"})
+	return images
+}
+
 func TestNoOldVersionIsAnsweredAfterAMajorityLoss(t *testing.T) {
 	runMajorityLossSeeds(t, majorityLossOptions{}, "aggregator empty disk")
 }
@@ -144,6 +175,10 @@ func runMajorityLossSeeds(t *testing.T, options majorityLossOptions, faultEvent 
 
 func TestFormerReplicaHidesNoMajorityLoss(t *testing.T) {
 	runMajorityLossSeeds(t, majorityLossOptions{hasFormerReplica: true}, "former replica returns")
+}
+
+func TestOutdatedFormerReplicasHideNoMajorityLoss(t *testing.T) {
+	runMajorityLossSeeds(t, majorityLossOptions{hasTwoFormerReplicas: true}, "former replica returns")
 }
 
 func TestDamagedWALHidesNoMajorityLoss(t *testing.T) {
@@ -174,9 +209,6 @@ func (a *aggregator) copyDiskWithDamagedWAL() (aggregatorImage, bool) {
 
 // See journal/bugs/two-former-replicas-hide-a-majority-loss.md.
 func TestTwoFormerReplicasHideNoMajorityLoss(t *testing.T) {
-	if knownbug.ExpectFailure(t, `store 0: [cde] answered \S+ Version:1\} after \S+ Version:2\} was acked`) {
-		return
-	}
 	catalog := getCatalogs()[5].Clone()
 	catalog.Placement.Shards = []chain.Shard{{Replicas: []string{"a", "b", "c"}}, {Replicas: []string{"c", "d", "e"}}}
 	w := newScriptedWorld(catalog)

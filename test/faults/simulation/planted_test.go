@@ -55,6 +55,11 @@ var plantedMajorityLossBugs = []plantedBug{
 	{"a ready survivor need not promise", "majority_loss.go", "restored.Includes(s.selectReady())", "true"},
 }
 
+var plantedSkippedMoveBugs = []plantedBug{
+	{"any two former replicas are a majority", "skipped_move.go", `strings.Join(leftIDs, ",")`, `strings.Join(nil, ",")`},
+	{"a member need not have skipped", "skipped_move.go", "(skipped | s.selectEmpty())", "(skipped | sh.Current)"},
+}
+
 var plantedFullDiskBugs = []plantedBug{
 	{"a full disk recovers without an announced state", "recovery.go", "!s.local.head.Less(e.announced) && ", ""},
 }
@@ -108,6 +113,10 @@ func TestPlantedHandoverBugsAreCaught(t *testing.T) {
 
 func TestPlantedMajorityLossBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestNoOldVersionIsAnsweredAfterAMajorityLoss", plantedMajorityLossBugs)
+}
+
+func TestPlantedSkippedMoveBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestOutdatedFormerReplicasHideNoMajorityLoss", plantedSkippedMoveBugs)
 }
 
 func TestPlantedFullDiskBugsAreCaught(t *testing.T) {
