@@ -8,10 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/transport"
+	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -75,9 +74,7 @@ func (n *Node) buildRepairReport(ctx context.Context, request *wire.RepairReques
 }
 
 func (n *Node) measureAvailableBytes() (uint64, error) {
-	var fileSystem unix.Statfs_t
-	err := unix.Statfs(n.config.DataDirectory, &fileSystem)
-	return fileSystem.Bavail * uint64(fileSystem.Bsize), err
+	return vfs.MeasureAvailableBytes(n.config.DataDirectory)
 }
 
 // MeasureStoreBytes implements repair.Node.

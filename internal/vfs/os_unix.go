@@ -29,3 +29,10 @@ func (f osFile) Map(size int) ([]byte, func(), error) {
 	_ = unix.Madvise(data, unix.MADV_RANDOM) // Only a hint.
 	return data, func() { _ = unix.Munmap(data) }, nil
 }
+
+// MeasureAvailableBytes returns the space that an unprivileged process can use on the file system of path.
+func MeasureAvailableBytes(path string) (uint64, error) {
+	var fileSystem unix.Statfs_t
+	err := unix.Statfs(path, &fileSystem)
+	return fileSystem.Bavail * uint64(fileSystem.Bsize), err
+}

@@ -27,6 +27,7 @@ const (
 	unsignedFile = "register-placement"
 	forksFile    = "register-forks"
 	originFile   = "register-origin"
+	probeFile    = "register-probe"
 )
 
 // savedVote is the content of voteFile.
@@ -107,6 +108,7 @@ func (r *Register) loadValue() (*Value, error) {
 		return nil, fmt.Errorf("data directory %s does not belong to this bundle: %w", directory, err)
 	}
 	if newest == current && isIntact {
+		r.savedSnapshot = newest.Snapshot
 		return newest, nil
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -177,7 +179,40 @@ func (r *Register) saveValue(value, previous *Value) error {
 			return err
 		}
 	}
-	return catalogfile.Content{Catalog: value.Catalog, Snapshot: value.Snapshot}.Save(r.config.DataDirectory)
+	if r.hasSavedObjects(value) {
+		return nil
+	}
+	r.savedSnapshot = nil
+	err := catalogfile.Content{Catalog: value.Catalog, Snapshot: value.Snapshot}.Save(r.config.DataDirectory)
+	if err == nil {
+		r.savedSnapshot = value.Snapshot
+	}
+	return err
+}
+
+// hasSavedObjects reports whether value differs from the catalog file only in its unsigned part, as a repair does.
+func (r *Register) hasSavedObjects(value *Value) bool {
+	return r.savedSnapshot != nil && value.Snapshot != nil && r.savedSnapshot.Digest() == value.Snapshot.Digest()
+}
+
+// checkSpace precedes each vote, and returns an error unless the disk could also install a successor. A voter that
+// could not would keep its placement, and so leave the shards' quorums. A promise needs the space too: a proposer
+// confirms no catalog while its proposal of other members lacks a quorum.
+func (r *Register) checkSpace(voteBytes int) error {
+	const marginBytes = 64 << 10
+	// The vote has the changed objects, by which each of the two catalog files can grow.
+	requiredBytes, directory := marginBytes+3*int64(voteBytes), r.config.DataDirectory
+	if info, err := os.Stat(filepath.Join(directory, catalogfile.FileName)); err == nil {
+		requiredBytes += info.Size()
+	}
+	if available, err := vfs.MeasureAvailableBytes(directory); err == nil && available >= uint64(requiredBytes) {
+		return nil
+	}
+	path := filepath.Join(directory, probeFile) // A privileged process can use more than is available.
+	if err := vfs.ReplaceFile(path, make([]byte, requiredBytes)); err != nil {
+		return fmt.Errorf("the next catalog needs %d free bytes: %w", requiredBytes, err)
+	}
+	return os.Remove(path)
 }
 
 // saveInBundle lets the catalog outlive the data directory. It never replaces an object that value lacks.
@@ -206,15 +241,22 @@ func (r *Register) saveInBundle(value *Value) {
 
 func (h host) SaveState(state control.State, proposed *Value) error {
 	saved := savedVote{State: state}
+	if proposed != nil {
+		saved.Proposed = encodeValue(proposed, h.content.Value)
+	}
+	encoded, err := json.Marshal(saved)
+	if err == nil && state.Promised != (control.Ballot{}) {
+		err = h.checkSpace(len(encoded))
+	}
+	if err != nil {
+		return h.logError("cannot vote on the catalog", err)
+	}
 	if control.ChangesMembers(h.content.Value, proposed) { // Readers must see this before any peer sees the vote.
 		status := *h.GetStatus()
 		status.IsChangingMembers = true
 		h.status.Store(&status)
 	}
-	if proposed != nil {
-		saved.Proposed = encodeValue(proposed, h.content.Value)
-	}
-	return h.logError("cannot save a vote on the catalog", h.writeFile(voteFile, saved))
+	return h.logError("cannot save a vote on the catalog", h.writeFile(voteFile, json.RawMessage(encoded)))
 }
 
 func (r *Register) loadState() (control.State, *Value) {

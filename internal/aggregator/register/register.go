@@ -65,7 +65,9 @@ type Register struct {
 	recent []*Value
 	// bundleSnapshot is what the bundle's file holds.
 	bundleSnapshot *signed.Snapshot
-	origin         int64
+	// savedSnapshot is what both catalog files of the data directory hold, or nil if that is unknown.
+	savedSnapshot *signed.Snapshot
+	origin        int64
 	// received is the last proposal that was decoded.
 	received *Value
 	peers    map[string]*peer

@@ -11,15 +11,11 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // See journal/bugs/repair-beside-a-nearly-full-disk-stops-reads.md.
 func TestReadsContinueIfASurvivorCannotSaveTheCatalogOfARepair(t *testing.T) {
 	skipIfShort(t)
-	if knownbug.ExpectFailure(t, "no answer during the repair") {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 1, aggregatorCount: 3, spareCount: 1})
 	observer, full, dead := f.Aggregators[0], f.Aggregators[1], f.Aggregators[2]
 	f.sellAndSync(1)
