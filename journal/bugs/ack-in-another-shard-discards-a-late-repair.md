@@ -4,5 +4,5 @@
 - **Symptom.** After a restore, only a spare's bundle had a repair, and the spare started 12 s after the others. The placement stayed on the dead node, and chain-wide queries got 503.
 - **Cause.** A node answered with its own placement if it held any state from after the restore, also of a shard that the repair had not touched.
 - **Fix.** Only a state of a shard whose replicas differ counts.
-- **What remains.** [The answer still replaces the whole placement](shard-in-use-discards-other-late-repairs.md).
+- **Later.** [The answer still replaced the whole placement](shard-in-use-discards-other-late-repairs.md).
 - **Test.** `register.TestStateOfAnotherShardKeepsALateMove`.

@@ -115,7 +115,8 @@ func (r *Register) continueExclusions(next *Value, err error) (*Value, error) {
 		return next, err
 	}
 	revision := max(next.version.Revision, next.version.HeaderRevision+1)
-	return newSignedValue(next.Snapshot, &unsignedPart{revision, next.Catalog.Placement, excludedIDs, next.imposition})
+	part := &unsignedPart{revision, next.Catalog.Placement, excludedIDs, next.imposition, next.sourceNumbers}
+	return newSignedValue(next.Snapshot, part)
 }
 
 // checkEdit checks a value that directly follows v.
@@ -126,7 +127,7 @@ func (v *Value) checkEdit(next *Value) error {
 // CommitPlacement changes the placement of the signed value expected, if the register holds that. It needs no key.
 // Exclusions continue, so a member that restarts during a repair never waits for the node that is being replaced.
 func (r *Register) CommitPlacement(ctx context.Context, expected *Value, placement chain.Placement) error {
-	part := &unsignedPart{expected.Catalog.Revision + 1, placement, r.GetStatus().ExcludedIDs, ""}
+	part := &unsignedPart{expected.Catalog.Revision + 1, placement, r.GetStatus().ExcludedIDs, "", nil}
 	next, err := newSignedValue(expected.Snapshot, part)
 	if err == nil {
 		err = expected.checkEdit(next)

@@ -38,8 +38,8 @@ type testNode struct {
 	bundlePath, dataDirectory string
 	stop                      func()
 	isCutOff                  atomic.Bool
-	// stateEpoch is that of the newest state on the disk, which is of shard 0.
-	stateEpoch atomic.Uint64
+	// stateEpoch is that of the states on the disk, and stateShards has a bit for each shard with one.
+	stateEpoch, stateShards atomic.Uint64
 }
 
 func runFixture(t *testing.T, test func(*fixture)) { runSizedFixture(t, 3, test) }
@@ -51,6 +51,7 @@ func runSizedFixture(t *testing.T, nodeCount int, test func(*fixture)) {
 		defer f.directory.Close()
 		for index := range f.nodes {
 			f.nodes[index].stop = func() {}
+			f.nodes[index].stateShards.Store(1)
 			defer func() { f.nodes[index].stop() }()
 		}
 		f.loseAllDisks()
@@ -105,7 +106,7 @@ func (f *fixture) restartNode(index int) {
 		Bundle: bundle, DataDirectory: node.dataDirectory, Logger: slog.New(slog.DiscardHandler),
 		Activate: func(Content) error { return nil }, IsStartConfirmed: func() bool { return true },
 		HasStateSince: func(shard chain.ShardCode, minEpoch uint64) bool {
-			return shard == 0 && node.stateEpoch.Load() >= minEpoch
+			return node.stateShards.Load()>>shard&1 != 0 && node.stateEpoch.Load() >= minEpoch
 		},
 		Send: func(id string, message *wire.PeerMessage) {
 			for size := int64(proto.Size(message)); size > f.maxMessageBytes.Load(); {

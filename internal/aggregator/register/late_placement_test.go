@@ -1,14 +1,15 @@
 package register
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // commitReplicas starts a move of shard 0 to ids, and skips numberCount placement numbers.
@@ -98,9 +99,75 @@ func runLateMoves(t *testing.T, movedShards ...chain.ShardCode) {
 func TestStateOfAnotherShardKeepsALateMove(t *testing.T) { runLateMoves(t, 1) }
 
 // See journal/bugs/shard-in-use-discards-other-late-repairs.md.
-func TestShardInUseDiscardsOnlyItsOwnLateMove(t *testing.T) {
-	if knownbug.ExpectFailure(t, "the move of shard 1 is lost") {
-		return
+func TestShardInUseDiscardsOnlyItsOwnLateMove(t *testing.T) { runLateMoves(t, 0, 1) }
+
+var lateSeedCount = flag.Uint64("late-seed-count", 8, "number of seeds of TestEachShardKeepsItsLatestReplicasInUse")
+
+// commitMoves starts a move to ids of each shard with a bit in shardMask, and skips numberCount placement numbers.
+func (f *fixture) commitMoves(numberCount, shardMask uint64, ids []string) {
+	base := f.getRegister(0).GetStatus().Value
+	placement := base.Catalog.Placement.Clone()
+	placement.Number += numberCount
+	for code := range placement.Shards {
+		if shardMask>>code&1 != 0 {
+			placement.Shards[code].Next = ids
+		}
 	}
-	runLateMoves(t, 0, 1)
+	requireNoError(f, f.getRegister(0).CommitPlacement(f.Context(), base, placement))
+	time.Sleep(3 * time.Second)
+}
+
+// Node 4 starts last, with the only record of some moves from before the restore. Node 3 has missed the restored
+// cluster's own moves, and returns before or after that. Each of nodes 0 to 3 has states of other shards.
+func TestEachShardKeepsItsLatestReplicasInUse(t *testing.T) {
+	const minEpoch, shardCount = 3000, 5
+	lateIDs, ownIDs := []string{"a1", "a4"}, []string{"a0", "a4"}
+	for seed := range *lateSeedCount {
+		random := rand.New(rand.NewPCG(seed, 0))
+		drawShards := func() uint64 { return random.Uint64N(1 << shardCount) }
+		lateMask, ownMask, heldMask := drawShards(), drawShards(), uint64(0)
+		runSizedFixture(t, 5, func(f *fixture) {
+			_, header := f.signEdit(func(catalog *chain.Catalog) { catalog.MinEpoch = minEpoch })
+			f.commitMoves(10, lateMask, lateIDs)
+			latePath := f.nodes[4].bundlePath
+			f.loseAllDisks()
+			requireNoError(f, f.getRegister(0).Offer(f.Context(), header))
+			time.Sleep(3 * time.Second)
+			f.nodes[3].isCutOff.Store(true)
+			f.commitMoves(1, ownMask, ownIDs)
+			f.nodes[4].stop()
+			for index := range 4 {
+				mask := drawShards()
+				if index == 3 {
+					mask &= heldMask
+				} else {
+					mask &= drawShards()
+				}
+				heldMask |= mask
+				f.nodes[index].stateShards.Store(mask)
+				f.nodes[index].stateEpoch.Store(minEpoch + 1)
+			}
+			f.nodes[4].bundlePath, f.nodes[4].dataDirectory = latePath, f.TempDir()
+			f.restartNode(4)
+			time.Sleep(time.Duration(random.IntN(2)) * 10 * time.Second)
+			f.nodes[3].isCutOff.Store(false)
+			time.Sleep(15 * time.Second)
+			status := f.getRegister(0).GetStatus()
+			f.requireEverywhere("one version", func(s *Status) bool { return s.version == status.version })
+			for code, shard := range status.Catalog.Placement.Shards[:shardCount] {
+				var expectedIDs []string
+				switch isHeld := heldMask>>code&1 != 0; {
+				case isHeld && ownMask>>code&1 != 0:
+					expectedIDs = ownIDs
+				case !isHeld && lateMask>>code&1 != 0:
+					expectedIDs = lateIDs
+				case !isHeld:
+					continue
+				}
+				if !slices.Equal(shard.Next, expectedIDs) {
+					f.Errorf("seed %d: shard %d moves to %v, expected %v", seed, code, shard.Next, expectedIDs)
+				}
+			}
+		})
+	}
 }

@@ -26,6 +26,8 @@ type Value struct {
 	nodeIDs, memberIDs []string
 	excludedIDs        []string
 	imposition         imposition
+	// sourceNumbers has the known results of getSourceNumber under impositionInUse.
+	sourceNumbers map[chain.ShardCode]uint64
 }
 
 // unsignedPart is the part of a Value that aggregators can change without the root key.
@@ -34,8 +36,9 @@ type unsignedPart struct {
 	Placement chain.Placement `json:"placement"`
 	// Excluded has the members that were excluded when the placement was proposed.
 	Excluded []string `json:"excluded,omitempty"`
-	// Imposition is no part of the version, since 0.5.0 drops it.
-	Imposition imposition `json:"imposition,omitempty"`
+	// Imposition and SourceNumbers are no part of the version, since 0.5.0 drops them.
+	Imposition    imposition                 `json:"imposition,omitempty"`
+	SourceNumbers map[chain.ShardCode]uint64 `json:"source_numbers,omitempty"`
 }
 
 // newValue takes the bytes that, with the revisions, identify the value.
@@ -80,7 +83,7 @@ func newSignedValue(snapshot *signed.Snapshot, part *unsignedPart) (*Value, erro
 	value := newValue(snapshot, catalog, slices.Concat(content[:], placement, []byte(strings.Join(excludedIDs, ","))))
 	value.excludedIDs = excludedIDs
 	if part != nil {
-		value.imposition = part.Imposition
+		value.imposition, value.sourceNumbers = part.Imposition, part.SourceNumbers
 	}
 	return value, err
 }
@@ -90,7 +93,7 @@ func (v *Value) getUnsignedPart() *unsignedPart {
 	if v.version.Revision == v.version.HeaderRevision {
 		return nil
 	}
-	return &unsignedPart{v.Catalog.Revision, v.Catalog.Placement, v.excludedIDs, v.imposition}
+	return &unsignedPart{v.Catalog.Revision, v.Catalog.Placement, v.excludedIDs, v.imposition, v.sourceNumbers}
 }
 
 // GetVersion implements control.Value.

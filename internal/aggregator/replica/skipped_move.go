@@ -14,8 +14,8 @@ import (
 // a node that was replaced while it was down sees a skipped move too, and its copy is outdated.
 //
 // Invariant H3: former replicas stand for every ack only if a majority has skipped from the same replicas, and each
-// member with a state has too. A move needs a majority to see its joint quorum, so none has started from those. A member
-// that has seen a ready majority since may have missed its acks, and no longer counts.
+// member with a state has too. A move needs a majority to see its joint quorum, so none has started from those. A
+// member that has seen a ready majority since may have missed its acks, and no longer counts.
 //
 // The evidence is not saved, so R7 applies after a restart. See journal/decisions/skipped-move-evidence.md.
 
