@@ -7,4 +7,4 @@
 - **Failed attempt.** To number only the shards in conflict. A repair from after the restore, which another node's answer had carried along, then had no number, and the replaced node could undo it on its return.
 - **Cost.** An answer has a new placement number, so every quorum forms again once.
 - **What remains.** If the late placement and the restored cluster have made the same move, nobody answers, and a replica that missed that move can undo it until the next commit. The handover still fetches the newer states.
-- **Tests.** `register.TestShardInUseDiscardsOnlyItsOwnLateMove`, and `TestEachShardKeepsItsLatestReplicasInUse`, which draws the moves, the holders and a lagging node. 150 seeds passed.
+- **Tests.** `register.TestShardInUseDiscardsOnlyItsOwnLateMove`, and `TestEachShardKeepsItsLatestReplicasInUse`, which draws the moves, the holders and a lagging node. 150 seeds passed. `cases.TestLateBundleKeepsTheReplicasOfARestoredCluster` had required the bug: that a retired store's shard discards its repair too. It now requires each outcome for its shard.

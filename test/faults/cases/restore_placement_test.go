@@ -27,6 +27,7 @@ func TestRestoreOfBackupFromBetweenTwoRepairs(t *testing.T) {
 }
 
 // The restored cluster has acked states on the backup's replicas. One is down and one is empty, so no move can end.
+// The retired store's shard has no such state, and takes the late repair.
 func TestLateBundleKeepsTheReplicasOfARestoredCluster(t *testing.T) {
 	skipIfShort(t)
 	f := startWithRetiredStore(t, 2)
@@ -50,14 +51,19 @@ func TestLateBundleKeepsTheReplicasOfARestoredCluster(t *testing.T) {
 		f.requireNoError(node.Wipe())
 		f.requireNoError(node.Start())
 	}
+	stores := f.readCommittedCatalog().Stores
+	var status aggregator.Status
 	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		var status aggregator.Status
+		status = aggregator.Status{}
 		f.requireNoError(f.callEndpoint(observer.Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status))
 		for _, shard := range status.Shards {
-			if !slices.Contains(shard.Replicas, down.ID) && !slices.Contains(shard.Next, down.ID) {
+			if shard.Code == stores[1].Shard && !slices.Contains(shard.ListMembers(), down.ID) {
 				t.Fatalf("%s has dropped the replica %s: %+v", observer.ID, down.ID, shard)
 			}
 		}
+	}
+	if shard := status.Shards[stores[0].Shard]; !slices.Contains(shard.Replicas, late.ID) {
+		t.Fatalf("the retired store's shard lacks the late repair: %+v", shard)
 	}
 	f.requireNoError(down.Start())
 	f.requireRetiredAndTradingStores()
