@@ -33,3 +33,13 @@ E, c and the operator see the same in 2 and 3. W and the image see the same in 1
 **Widened.** At five members the image first had to be of a clean stop. Since the [in-sync majority](../decisions/in-sync-majority.md), that of a crash does too, as in 0.5.0 and with three members.
 
 **Failed attempts.** The first test checked only its last state, by which the witnesses had adopted the forced headers, and passed. The second never ended: `runUntil` advances the clock only to its last event.
+
+## A second attempt to refute this
+
+| Idea | Verdict |
+|---|---|
+| c gets a new identity with the forced edit | Only E and the operator learn of it. W still accepts the old one, which the image has. |
+| c saves the forced edit outside its data directory | The bundle already has it, and an image of the machine replaces both. |
+| The operator starts E and c without W, but they ack nothing before W's consent | That is the refusal of history 2. |
+
+Any ack of E and c contradicts an answer of W and the image, and no message passes between the two groups.
