@@ -4,7 +4,10 @@ import "iter"
 
 // UnverifiedRemedy says how an operator ends Caveats.Unverified.
 const UnverifiedRemedy = "Send the tills' control totals of these days to the store's gateway, " +
-	"after a replay of the tills' journals if data was lost."
+	"after a replay of the tills' journals if data was lost. " +
+	"Totals do not verify the days that the gateway's status lists as unverifiable: " +
+	"for unlinked_refund, import the refund's sale under the id that the refund names; " +
+	"for unconfirmed_currency, set currency in the chain file."
 
 // Caveats names the stores that qualify a result without making it partial. Each list covers the range and the ranges
 // that it is compared with.

@@ -20,17 +20,6 @@ import (
 
 const secondsPerMinute = 60
 
-// derivedDay locates the transactions with derived ids that are dated on one day.
-type derivedDay struct {
-	// First and Last are the log positions of the first and last of them.
-	First txlog.Position `json:"first"`
-	Last  txlog.Position `json:"last"`
-	// LatestTime is that of the latest, in Unix seconds. A till's later sales need no index.
-	LatestTime int64 `json:"latest_time"`
-	// index is nil until a lookup needs it.
-	index map[amountsKey][]txlog.Position
-}
-
 // amountsKey is equal for two copies of a transaction. UnixTime is a whole minute if the export has no seconds.
 type amountsKey struct {
 	Type                         pos.Type
@@ -62,60 +51,48 @@ func (e *engine) getStatedTotals(day cell.Day) ControlTotals {
 	return e.state.ControlTotals[day].omitFields(e.state.AssertedTotals[day])
 }
 
-func (e *engine) mayBeImported(r *link.Record) bool {
-	return !r.IsDerived() && e.getOrigin(r)&(originImport|originUnmarkedImport) != 0
-}
-
-func (e *engine) noteDerivedID(r *link.Record) {
-	if !e.mayBeImported(r) {
-		return
-	}
-	if e.state.DerivedDays == nil {
-		e.state.DerivedDays = map[cell.Day]derivedDay{}
-	}
-	day, position := e.getDay(r.Time), txlog.Position(r.Sequence)-1
-	noted, isNoted := e.state.DerivedDays[day]
-	if !isNoted {
-		noted.First = position
-	}
-	e.state.DerivedDays[day] = derivedDay{
-		First: min(noted.First, position), Last: max(noted.Last, position), LatestTime: max(noted.LatestTime, r.Time),
-	}
-}
-
-// loadDerivedIndex returns the index of day, or nil if it has no derived id as late as unixTime.
-func (e *engine) loadDerivedIndex(day cell.Day, unixTime int64) (map[amountsKey][]txlog.Position, error) {
-	noted, isNoted := e.state.DerivedDays[day]
-	if !isNoted || unixTime > noted.LatestTime {
+// loadIndex returns the index of the transactions of day and origins, or nil if none is as late as unixTime.
+func (e *engine) loadIndex(day cell.Day, origins originSet, unixTime int64) (map[amountsKey][]txlog.Position, error) {
+	noted := e.state.Origins[day]
+	span := noted.getSpan(origins)
+	if unixTime > span.LatestTime {
 		return nil, nil
-	} else if noted.index != nil {
-		return noted.index, nil
+	} else if span.index != nil {
+		return span.index, nil
 	}
-	noted.index = map[amountsKey][]txlog.Position{}
-	isWhole, err := e.scanDay(day, noted.First, noted.Last, func(r *link.Record) error {
-		if e.mayBeImported(r) {
-			noted.index[getAmountsKey(r)] = append(noted.index[getAmountsKey(r)], txlog.Position(r.Sequence)-1)
+	span.index = map[amountsKey][]txlog.Position{}
+	isWhole, err := e.scanDay(day, *span, func(r *link.Record) error {
+		if e.getOrigin(r)&origins != 0 {
+			span.index[getAmountsKey(r)] = append(span.index[getAmountsKey(r)], txlog.Position(r.Sequence)-1)
 		}
 		return nil
 	})
 	if isWhole {
-		e.state.DerivedDays[day] = noted
+		e.state.Origins[day] = noted
 	}
-	return noted.index, err
+	return span.index, err
 }
 
-// listDerivedCopies returns the transactions with derived ids that have the amounts and the time of key. An export can
-// have cut or rounded the seconds, and so can the source of key if mayLackSeconds is set.
-func (e *engine) listDerivedCopies(key amountsKey, mayLackSeconds bool) (copies []*link.Record, _ error) {
-	times, minute := []int64{key.UnixTime}, key.UnixTime-key.UnixTime%secondsPerMinute
-	if minute != key.UnixTime {
+// listEqualTimes returns the times that a copy of a transaction at unixTime can have. An export can have cut or rounded
+// the seconds, and so can the source of unixTime if mayLackSeconds is set.
+func listEqualTimes(unixTime int64, mayLackSeconds bool) []int64 {
+	times, minute := []int64{unixTime}, unixTime-unixTime%secondsPerMinute
+	if minute != unixTime {
 		times = append(times, minute, minute+secondsPerMinute)
 	}
-	for offset := int64(1); mayLackSeconds && minute == key.UnixTime && offset < secondsPerMinute; offset++ {
+	for offset := int64(1); mayLackSeconds && minute == unixTime && offset < secondsPerMinute; offset++ {
 		times = append(times, minute+offset, minute-offset)
 	}
-	for _, key.UnixTime = range times {
-		index, err := e.loadDerivedIndex(e.getDay(key.UnixTime), key.UnixTime)
+	return times
+}
+
+// listIndexedCopies returns the transactions of origins, anyImport or originWatcher, that have the amounts of key and
+// one of its listEqualTimes.
+func (e *engine) listIndexedCopies(
+	origins originSet, key amountsKey, mayLackSeconds bool,
+) (copies []*link.Record, _ error) {
+	for _, key.UnixTime = range listEqualTimes(key.UnixTime, mayLackSeconds) {
+		index, err := e.loadIndex(e.getDay(key.UnixTime), origins, key.UnixTime)
 		if err != nil {
 			return nil, err
 		}
@@ -133,21 +110,60 @@ func (e *engine) listDerivedCopies(key amountsKey, mayLackSeconds bool) (copies 
 	return copies, nil
 }
 
-// findDerivedCopy returns the imported transaction that added, a till's sale or return, repeats. That needs the same
-// shopper and lines, or the tills' totals to agree without it and the same second or shopper. Any other with its time
-// and amounts makes it a conflict, unless only the minute is equal and the shopper is another.
+// findDerivedCopy returns the transaction of another origin that added, a sale or return, repeats, or nil. The refunds
+// that name added then become refunds of that transaction.
 func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transaction) (*link.Record, error) {
-	if len(e.state.DerivedDays) == 0 || added.HasDerivedID || added.SuffixBytes > 0 || added.Kind == link.KindVoid {
+	if added.SuffixBytes > 0 || added.Kind == link.KindVoid {
 		return nil, nil
 	}
-	copies, err := e.listDerivedCopies(getAmountsKey(added), added.IsWatched)
-	hasSameShopperAndLines := func(other *link.Record) bool {
-		compared := *transaction
-		if added.IsWatched { // Its number tells it from the shopper's second purchase in that minute.
-			compared.Time = time.Unix(other.Time, 0)
-		}
-		return other.Shopper != basket.Anonymous && e.shoppers.hasSameContent(other, compared)
+	copies, err := e.listAwaitedCopies(added)
+	switch {
+	case err != nil || len(copies) > 0:
+	case added.HasDerivedID:
+		copies, err = e.listWatchedCopies(added, transaction)
+	case added.Time-secondsPerMinute < e.state.LatestImportedTime:
+		copies, err = e.listIndexedCopies(anyImport, getAmountsKey(added), added.IsWatched)
+		copies = slices.DeleteFunc(copies, func(other *link.Record) bool { // Within one series, the ids decide.
+			return !other.HasDerivedID && getIDSpelling(other.ID) == getIDSpelling(added.ID)
+		})
 	}
+	if err != nil || len(copies) == 0 {
+		return nil, err
+	}
+	repeated, err := e.selectRepeated(copies, added, transaction)
+	if repeated != nil && repeated.Kind == link.KindSale {
+		err = e.links.RedirectRefunds(added.ID, repeated, added.ReceivedAt)
+	}
+	return repeated, err
+}
+
+// listWatchedCopies returns the watched transactions that have the shopper and lines of added, an import's, in its
+// minute. The importer has compared the times and amounts, but gets no shoppers from the gateway.
+func (e *engine) listWatchedCopies(added *link.Record, transaction *pos.Transaction) ([]*link.Record, error) {
+	if transaction.Shopper == basket.Anonymous || e.state.Origins[added.Day].Origins&originWatcher == 0 {
+		return nil, nil
+	}
+	copies, err := e.listIndexedCopies(originWatcher, getAmountsKey(added), true)
+	return slices.DeleteFunc(copies,
+		func(other *link.Record) bool { return !e.hasSameShopperAndLines(other, added, *transaction) }), err
+}
+
+// hasSameShopperAndLines compares other with added, the record of transaction. A receipt number tells one with a
+// derived id from the shopper's second purchase in that minute, so its time is not compared.
+func (e *engine) hasSameShopperAndLines(other, added *link.Record, transaction pos.Transaction) bool {
+	if added.IsWatched || added.HasDerivedID {
+		transaction.Time = time.Unix(other.Time, 0)
+	}
+	return other.Shopper != basket.Anonymous && e.shoppers.hasSameContent(other, transaction)
+}
+
+// selectRepeated returns the one of copies that added repeats. That needs the same shopper and lines, or the tills'
+// totals to agree without it and the same second or shopper. Any other makes it a conflict, unless only the minute is
+// equal and the shopper is another.
+func (e *engine) selectRepeated(
+	copies []*link.Record, added *link.Record, transaction *pos.Transaction,
+) (*link.Record, error) {
+	hasSameShopperAndLines := func(other *link.Record) bool { return e.hasSameShopperAndLines(other, added, *transaction) }
 	if transaction.HasDerivedID { // Two mappings can derive different ids, so only within a minute do those count.
 		copies = slices.DeleteFunc(copies, func(other *link.Record) bool {
 			isSameSecond := other.Time == added.Time && added.Time%secondsPerMinute != 0
@@ -162,10 +178,11 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 	copies = slices.DeleteFunc(copies,
 		func(other *link.Record) bool { return hasOtherShopper(other) && other.Time != added.Time })
 	if len(copies) == 0 {
-		return nil, err
+		return nil, nil
 	}
 	for _, other := range copies {
-		hasOtherNumber := transaction.HasDerivedID && receipt.ParseID(other.ID).Number != receipt.ParseID(added.ID).Number
+		hasOtherNumber := (added.IsWatched || added.HasDerivedID) &&
+			receipt.ParseID(other.ID).Number != receipt.ParseID(added.ID).Number
 		if hasSameShopperAndLines(other) && !hasOtherNumber {
 			return other, nil
 		}
@@ -179,9 +196,10 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 		e.compareControlTotals(added.Day, e.countWaitingVoids()[added.Day]) == nil {
 		return copies[index], nil
 	}
-	rejected := newRejection(CodeConflict, "an import has recorded a transaction with this time and these amounts under "+
-		"another id; if it is this one, send the day's control totals, and otherwise resubmit this one with id_suffix")
-	if added.Kind == link.KindSale { // The import confirms its date, so the day of its arrival is no gap.
+	rejected := newRejection(CodeConflict, "another source has recorded a transaction with this time and these "+
+		"amounts under another id; if it is this one, send the day's control totals, and otherwise resubmit this one "+
+		"with id_suffix")
+	if added.Kind == link.KindSale { // The copy confirms its date, so the day of its arrival is no gap.
 		rejected.originalDay = added.Day
 	}
 	return nil, rejected
@@ -193,7 +211,7 @@ func (e *engine) mayRepeatImportedVoid(void *link.Record) (bool, error) {
 	if void.HasDerivedID || void.SuffixBytes > 0 {
 		return false, nil
 	}
-	copies, err := e.listDerivedCopies(getAmountsKey(void), false)
+	copies, err := e.listIndexedCopies(anyImport, getAmountsKey(void), false)
 	for _, other := range copies {
 		original, err := e.links.FindOriginal(other.OriginalID)
 		if err != nil || other.Time == void.Time || cmp.Or(original, other).SumLines().Cents == void.SumLines().Cents {
@@ -206,7 +224,6 @@ func (e *engine) mayRepeatImportedVoid(void *link.Record) (bool, error) {
 // checkWaitingVoids precedes each release. It removes each till's void without an original that an import has recorded
 // too. Such a void waits, or is a conflict if its sale is one.
 func (e *engine) checkWaitingVoids() error {
-	defer e.pruneDerivedDays()
 	var sequences []int64
 	for index := range e.rejected.Entries {
 		entry := &e.rejected.Entries[index]
@@ -230,7 +247,7 @@ func (e *engine) checkWaitingVoids() error {
 // isImportedVoid reports whether entry is a void that an import has recorded under another id: one has its time, and
 // the tills' count has no other.
 func (e *engine) isImportedVoid(entry *RejectedEntry) (bool, error) {
-	if !entry.isVoid() || entry.HasDerivedID || len(e.state.DerivedDays) == 0 {
+	if !entry.isVoid() || entry.HasDerivedID || e.state.LatestImportedTime == 0 {
 		return false, nil
 	}
 	if !entry.isWaitingVoid() {
@@ -240,7 +257,7 @@ func (e *engine) isImportedVoid(entry *RejectedEntry) (bool, error) {
 		}
 	}
 	voidTime := entry.Transaction.Time
-	copies, err := e.listDerivedCopies(amountsKey{Type: pos.Void, UnixTime: voidTime.Unix()}, false)
+	copies, err := e.listIndexedCopies(anyImport, amountsKey{Type: pos.Void, UnixTime: voidTime.Unix()}, false)
 	if err != nil {
 		return false, err
 	}
@@ -252,36 +269,25 @@ func (e *engine) isImportedVoid(entry *RejectedEntry) (bool, error) {
 // addPossibleOriginalDays makes gaps of the days on which the original of entry, whose id is not recorded, can be
 // recorded under an id of another origin.
 func (e *engine) addPossibleOriginalDays(entry *RejectedEntry, originalID string) {
-	origin, datedID := originTill, originalID
+	origin, dates := originTill, listDerivedDates(originalID)
 	switch {
 	case entry.HasDerivedID:
 		origin = originImport
 	case entry.IsWatched:
 		origin = originWatcher
-	case entry.Sequence <= e.state.Unmarked.LastRejection && hasDerivedForm(originalID):
+	case entry.Sequence <= e.state.Unmarked.LastRejection && getIDSpelling(originalID).isDerivable:
 		origin = originUnmarked
 	case entry.isAnyVoid(): // The date in a till's id is too weak a reason to let a void be lost.
-		datedID = ""
+		dates = nil
 	}
 	instant, _ := e.store.Calendar.GetDayBounds(entry.Day)
 	if entry.Transaction != nil {
 		instant = entry.Transaction.Time
 	}
-	days := e.getOriginalDays(datedID, instant.Unix(), origin)
-	for day := range e.selectOriginDays(days, origin.getOthers(entry.ID, originalID)).iterateDays {
+	days := e.getOriginalDays(dates, instant.Unix(), origin)
+	for day := range e.selectOriginDays(days, newRefundSource(origin, entry.ID, originalID)).iterateDays {
 		if !slices.Contains(entry.RevisedDays, day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) {
 			entry.RevisedDays, entry.HidesNoAmount, e.rejected.needsSnapshot = append(entry.RevisedDays, day), false, true
-		}
-	}
-}
-
-// pruneDerivedDays forgets the days whose records are deleted, and the indexes, which only a backlog needs.
-func (e *engine) pruneDerivedDays() {
-	for day, noted := range e.state.DerivedDays {
-		noted.index = nil
-		e.state.DerivedDays[day] = noted
-		if noted.Last < e.state.Log.Start {
-			delete(e.state.DerivedDays, day)
 		}
 	}
 }

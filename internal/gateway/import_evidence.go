@@ -13,9 +13,10 @@ import (
 
 // importState is the part of a checkpoint that describes imports.
 type importState struct {
-	Origins     map[cell.Day]dayOrigins `json:"origins,omitempty"`
-	Unmarked    unmarkedRecords         `json:"unmarked,omitzero"`
-	DerivedDays map[cell.Day]derivedDay `json:"derived_days,omitempty"`
+	Origins  map[cell.Day]dayOrigins `json:"origins,omitempty"`
+	Unmarked unmarkedRecords         `json:"unmarked,omitzero"`
+	// LatestImportedTime is that of the latest transaction of anyImport, in Unix seconds, or 0.
+	LatestImportedTime int64 `json:"latest_imported_time,omitempty"`
 	// UnlinkedDays has, by the day of a refund, the days that may have its original under an id of another origin.
 	UnlinkedDays map[cell.Day]daySet `json:"unlinked_days,omitempty"`
 	// DoubledDays have watched receipts that a till has evidently posted too.

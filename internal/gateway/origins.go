@@ -4,16 +4,13 @@ package gateway
 // receipt twice, and a refund can name its sale by an id of another origin. See journal/decisions/derived-ids.md.
 
 import (
-	"cmp"
 	"errors"
 	"math"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
-	"github.com/storesum/storesum/internal/importer/mapping"
-	"github.com/storesum/storesum/internal/importer/receipt"
 	"github.com/storesum/storesum/internal/txlog"
 )
 
@@ -28,49 +25,61 @@ const (
 	// an import's.
 	originUnmarked
 	originUnmarkedImport
-	// originUnmarkedWatcher accompanies originUnmarked on a day that has a lane with a watcher's spelling of ids.
-	originUnmarkedWatcher
+
+	anyImport = originImport | originUnmarkedImport
 )
 
-// getOthers returns the origins that may have given another id to the original of a refund of origin o, which has id
-// and names originalID. Only the spelling of these ids separates it from unmarked records, or each store would have
-// flags for one correction window after the upgrade.
-func (o originSet) getOthers(id, originalID string) originSet {
-	others := map[originSet]originSet{
-		originTill:     originImport | originWatcher | originUnmarkedImport,
-		originImport:   originTill | originWatcher | originUnmarked,
-		originWatcher:  originTill | originImport,
-		originUnmarked: originImport,
-	}[o]
-	if o&(originTill|originUnmarked) != 0 && !hasDerivedForm(originalID) {
-		others |= originUnmarkedImport
-		if !hasDerivedForm(id) {
-			others |= originUnmarkedWatcher
-		}
+// otherOrigins has, by the origin of a refund, those that may have given its original another id. See also
+// unmarkedRecords.selectDays.
+var otherOrigins = map[originSet]originSet{
+	originTill:     originImport | originWatcher,
+	originImport:   originTill | originWatcher | originUnmarked,
+	originWatcher:  originTill | originImport,
+	originUnmarked: originImport,
+}
+
+// recordSpan has the log positions of the first and the last of some records, and their latest time in Unix seconds.
+// It is zero without records.
+type recordSpan struct {
+	First      txlog.Position `json:"first"`
+	Last       txlog.Position `json:"last"`
+	LatestTime int64          `json:"latest_time"`
+	// index is nil until listIndexedCopies needs it.
+	index map[amountsKey][]txlog.Position
+}
+
+// addRecord extends s by r, which it may already have, and discards the index.
+func (s *recordSpan) addRecord(r *link.Record) {
+	position := txlog.Position(r.Sequence) - 1
+	if s.LatestTime == 0 {
+		s.First = position
 	}
-	return others
+	*s = recordSpan{First: min(s.First, position), Last: max(s.Last, position), LatestTime: max(s.LatestTime, r.Time)}
 }
 
 // dayOrigins describes the records that are dated on one day.
 type dayOrigins struct {
 	Origins originSet `json:"origins"`
-	// First and Last are the log positions of the first and last record.
-	First txlog.Position `json:"first"`
-	Last  txlog.Position `json:"last"`
+	// WindowDays is the longest correction window under which one of them arrived.
+	WindowDays int `json:"window_days"`
+	recordSpan
+	// Imported and Watched are the spans of the transactions of anyImport and of originWatcher.
+	Imported recordSpan `json:"imported,omitzero"`
+	Watched  recordSpan `json:"watched,omitzero"`
 	// These are the results of scans up to Last, or nil.
 	unlinkedRefunds *[]unlinkedRefund
 	copyCount       *int
 }
 
-// unmarkedRecords describes the log of state version 8.
-type unmarkedRecords struct {
-	LogEnd txlog.Position `json:"log_end"`
-	// LastRejection is the last sequence of its rejected list.
-	LastRejection int64 `json:"last_rejection,omitempty"`
-	// ImportableDays were unverified, or had control totals and mostly late records among those of one derived form.
-	ImportableDays daySet `json:"importable_days,omitempty"`
-	// WatchableDays have a lane whose ids are all dated and of the derived form.
-	WatchableDays daySet `json:"watchable_days,omitempty"`
+// getSpan returns the span of the transactions of origin, or nil if it has none of its own.
+func (d *dayOrigins) getSpan(origin originSet) *recordSpan {
+	switch {
+	case origin&anyImport != 0:
+		return &d.Imported
+	case origin == originWatcher:
+		return &d.Watched
+	}
+	return nil
 }
 
 // getOrigin returns the origin of r, which is not derived.
@@ -82,111 +91,50 @@ func (e *engine) getOrigin(r *link.Record) originSet {
 		return originWatcher
 	case txlog.Position(r.Sequence) > unmarked.LogEnd:
 		return originTill
-	case hasArrivedLate(r) && unmarked.ImportableDays.contains(e.getDay(r.Time)) && hasDerivedForm(r.ID):
+	case unmarked.mayBeImported(r, e.getDay(r.Time)):
 		return originUnmarkedImport
 	}
 	return originUnmarked
 }
 
-// hasArrivedLate reports whether r arrived later than a till posts: at once, to within the error of its clock.
-func hasArrivedLate(r *link.Record) bool {
-	return r.ReceivedAt.Sub(time.Unix(r.Time, 0)) > link.MaxVoidLead
-}
-
-// hasDerivedForm reports whether id is spelled as an import spells a dated id or a plain receipt number. Most tills'
-// ids would pass for any other receipt number.
-func hasDerivedForm(id string) bool {
-	id = cmp.Or(mapping.GetBaseID(id), id)
-	key := receipt.ParseID(id)
-	return key.FormatID() == id && (key.Date != "" || mapping.IsDigits(strings.TrimPrefix(id, "#")))
-}
-
-// noteOrigin is the part of applyRecord that keeps state.Origins and state.DerivedDays. A record may be noted twice.
+// noteOrigin is the part of applyRecord that keeps state.Origins. A record may be noted twice.
 func (e *engine) noteOrigin(r *link.Record) {
 	if e.state.Origins == nil {
 		e.state.Origins = map[cell.Day]dayOrigins{}
 	}
-	day, position := e.getDay(r.Time), txlog.Position(r.Sequence)-1
-	noted, isNoted := e.state.Origins[day]
-	if !isNoted {
-		noted.First = position
-	}
+	day := e.getDay(r.Time)
+	noted := e.state.Origins[day]
+	noted.addRecord(r)
+	noted.unlinkedRefunds, noted.copyCount = nil, nil
+	// A start can bring a shorter window, and applies the records that follow the checkpoint again.
+	noted.WindowDays = max(noted.WindowDays, e.catalog.CorrectionWindowDays, e.state.WindowDays)
 	if !r.IsDerived() {
 		origin := e.getOrigin(r)
-		if origin == originUnmarked && e.state.Unmarked.WatchableDays.contains(day) {
-			origin |= originUnmarkedWatcher
-		}
 		noted.Origins |= origin
+		if span := noted.getSpan(origin); span != nil {
+			span.addRecord(r)
+		} else if origin == originTill {
+			e.state.Unmarked.noteTillID(r.ID)
+		}
+		if origin&anyImport != 0 {
+			e.state.LatestImportedTime = max(e.state.LatestImportedTime, r.Time)
+		}
 	}
-	e.state.Origins[day] = dayOrigins{
-		Origins: noted.Origins, First: min(noted.First, position), Last: max(noted.Last, position),
-	}
-	e.noteDerivedID(r)
+	e.state.Origins[day] = noted
 }
 
-// upgradeOrigins notes the records of a log without marks.
-func (e *engine) upgradeOrigins() error {
-	e.state.Unmarked = unmarkedRecords{LogEnd: e.log.GetEnd(), LastRejection: e.rejected.LastSequence}
-	positions := txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}
-	if err := e.classifyUnmarkedDays(positions); err != nil {
-		return err
-	}
-	return e.scanRecords(positions, func(r *link.Record) error {
-		e.noteOrigin(r)
-		return nil
-	})
-}
-
-// classifyUnmarkedDays sets the ImportableDays and WatchableDays of state.Unmarked from the records at positions.
-func (e *engine) classifyUnmarkedDays(positions txlog.Range) error {
-	type idSeries struct {
-		day     cell.Day
-		lane    string
-		hasDate bool
-	}
-	lateSurplus, hasOtherForm := map[idSeries]int{}, map[idSeries]bool{}
-	err := e.scanRecords(positions, func(r *link.Record) error {
-		if r.IsDerived() {
-			return nil
-		}
-		key := receipt.ParseID(cmp.Or(mapping.GetBaseID(r.ID), r.ID))
-		switch series := (idSeries{e.getDay(r.Time), key.Lane, key.Date != ""}); {
-		case !hasDerivedForm(r.ID):
-			hasOtherForm[series] = true
-		case hasArrivedLate(r):
-			lateSurplus[series]++
-		default:
-			lateSurplus[series]--
-		}
-		return nil
-	})
-	unmarked := &e.state.Unmarked
-	unmarked.ImportableDays.addAll(e.state.UnverifiedDays)
-	for series, surplus := range lateSurplus {
-		if _, hasTotals := e.state.ControlTotals[series.day]; hasTotals && surplus > 0 {
-			unmarked.ImportableDays.add(series.day, series.day)
-		}
-		if series.hasDate && !hasOtherForm[series] {
-			unmarked.WatchableDays.add(series.day, series.day)
-		}
-	}
-	return err
-}
-
-// scanDay visits the retained transactions from position first to last that are dated on day. isWhole is false if the
-// scan has ended earlier, because the last of them share the current commit.
-func (e *engine) scanDay(
-	day cell.Day, first, last txlog.Position, visit func(*link.Record) error,
-) (isWhole bool, _ error) {
+// scanDay visits the retained transactions within span that are dated on day. isWhole is false if the scan has ended
+// earlier, because the last of them share the current commit.
+func (e *engine) scanDay(day cell.Day, span recordSpan, visit func(*link.Record) error) (isWhole bool, _ error) {
 	errScanEnded := errors.New("the day has no later record")
-	positions := txlog.Range{Start: max(first, e.state.Log.Start), End: math.MaxInt64}
+	positions := txlog.Range{Start: max(span.First, e.state.Log.Start), End: math.MaxInt64}
 	err := e.scanRecords(positions, func(r *link.Record) error {
 		if !r.IsDerived() && e.getDay(r.Time) == day {
 			if err := visit(r); err != nil {
 				return err
 			}
 		}
-		if txlog.Position(r.Sequence) > last {
+		if txlog.Position(r.Sequence) > span.Last {
 			return errScanEnded
 		}
 		return nil
@@ -194,46 +142,77 @@ func (e *engine) scanDay(
 	if errors.Is(err, errScanEnded) {
 		return true, nil
 	}
-	return err == nil && e.log.IsLost(last), err
+	return err == nil && e.log.IsLost(span.Last), err
 }
 
-// selectOriginDays returns those of days that have a record of one of origins.
-func (e *engine) selectOriginDays(days cell.DayRange, origins originSet) (selected daySet) {
+// refundSource describes a refund that names an id which is not recorded.
+type refundSource struct {
+	origin originSet
+	// own is the spelling of its id, and named that of its original's.
+	own, named idSpelling
+}
+
+func newRefundSource(origin originSet, id, originalID string) refundSource {
+	return refundSource{origin, getIDSpelling(id), getIDSpelling(originalID)}
+}
+
+// selectOriginDays returns those of days that can have the original of refund under an id of another origin.
+func (e *engine) selectOriginDays(days cell.DayRange, refund refundSource) (selected daySet) {
+	unmarkedDays := e.state.Unmarked.selectDays(refund)
 	for day := days.First; day <= days.Last; day++ {
-		if e.state.Origins[day].Origins&origins != 0 {
+		if e.state.Origins[day].Origins&otherOrigins[refund.origin] != 0 || unmarkedDays.contains(day) {
 			selected.add(day, day)
 		}
 	}
 	return selected
 }
 
-// getOriginalDays returns the days on which the original of a refund at unixTime can be. The date in originalID is a
-// business date or a calendar date, whose first hours can be of the business day before. A till's can also be in UTC.
-func (e *engine) getOriginalDays(originalID string, unixTime int64, origin originSet) cell.DayRange {
-	days := e.extendToUnlinkedDays(cell.DayRange{First: e.getFirstRevisableDay(unixTime), Last: e.getDay(unixTime)})
-	date, hasDate := receipt.ParseID(originalID).GetDay()
-	if !hasDate { // Digits elsewhere in an id can be a year and a receipt number.
+// getOriginalDays returns the days on which the original of a refund at unixTime can be, if its id has one of dates.
+// That is a business date or a calendar date, whose first hours can be of the business day before. A till's can also
+// be in UTC. Without dates, they are all of the longest window that applied to the refund's day.
+func (e *engine) getOriginalDays(dates []cell.Day, unixTime int64, origin originSet) cell.DayRange {
+	day := e.getDay(unixTime)
+	days := cell.DayRange{First: e.getDay(unixTime - int64(e.getWindowDays(day))*cell.SecondsPerDay), Last: day}
+	if len(dates) == 0 {
 		return days
 	}
-	year, month, dayOfMonth := date.Time().Date()
-	midnight := time.Date(year, month, dayOfMonth, 0, 0, 0, 0, e.store.Calendar.GetLocation(date))
-	dated := cell.DayRange{First: e.getDay(midnight.Unix()), Last: date}
+	first, last := slices.Min(dates), slices.Max(dates)
+	year, month, dayOfMonth := first.Time().Date()
+	midnight := time.Date(year, month, dayOfMonth, 0, 0, 0, 0, e.store.Calendar.GetLocation(first))
+	dated := cell.DayRange{First: e.getDay(midnight.Unix()), Last: last}
 	if origin&(originTill|originUnmarked) != 0 {
-		start := date.Time().Unix()
-		dated = cell.DayRange{
-			First: min(dated.First, e.getDay(start)), Last: max(dated.Last, e.getDay(start+24*cell.SecondsPerHour-1)),
-		}
+		dated.First = min(dated.First, e.getDay(first.Time().Unix()))
+		dated.Last = max(dated.Last, e.getDay(last.Time().Unix()+cell.SecondsPerDay-1))
 	}
 	return cell.DayRange{First: max(days.First, dated.First), Last: min(days.Last, dated.Last)}
 }
 
-// checkOrigins follows the fold of each release. It also forgets the days whose records are deleted.
+// getWindowDays returns the longest correction window that has applied to the refunds of day.
+func (e *engine) getWindowDays(day cell.Day) int {
+	return max(e.catalog.CorrectionWindowDays, e.state.Origins[day].WindowDays)
+}
+
+// checkOrigins follows the fold of each release. It also forgets the indexes, which only a backlog needs, and the days
+// whose records are deleted, once no unchecked refund can have its original on them.
 func (e *engine) checkOrigins() error {
+	firstNeededDay := cell.MaxDay
 	for day, noted := range e.state.Origins {
 		if noted.Last < e.state.Log.Start {
-			delete(e.state.Origins, day)
-		} else if err := errors.Join(e.checkUnlinkedRefunds(day), e.checkWatchedCopies(day)); err != nil {
+			continue
+		}
+		noted.Imported.index, noted.Watched.index = nil, nil
+		e.state.Origins[day] = noted
+		if err := errors.Join(e.checkUnlinkedRefunds(day), e.checkWatchedCopies(day)); err != nil {
 			return err
+		}
+		if day >= e.getDay(e.builder.releasedThrough) {
+			firstNeededDay = min(firstNeededDay, day-cell.Day(noted.WindowDays)-1)
+		}
+	}
+	for day, noted := range e.state.Origins {
+		if noted.Last < e.state.Log.Start && day < firstNeededDay {
+			delete(e.state.Origins, day)
+			e.state.Unmarked.forgetDay(day)
 		}
 	}
 	return nil

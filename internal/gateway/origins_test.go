@@ -102,9 +102,6 @@ func TestTillsVoidOfAnUnmarkedImportFlagsItsDay(t *testing.T) {
 
 // Under receipt_scope: store, the derived id is the receipt number, which can have letters.
 func TestTillsVoidOfAnUnmarkedImportWithLettersFlagsItsDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact without the void`) {
-		return
-	}
 	s := newUpgradedStore(t, 2*oneDay, newReceipts("R%.0s%d"))
 	s.sendForCodes(false, newVoid("void", "T0010", 2*oneDay+8*time.Hour))
 	s.settle()

@@ -81,7 +81,7 @@ func (s *session) discardDerivedFiles() error {
 		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
 		rebuilt.coverageState, rebuilt.Epoch = saved.state.coverageState, saved.state.Epoch
 		rebuilt.LostRanges, rebuilt.caveatState = saved.state.LostRanges, saved.state.caveatState
-		rebuilt.Caveats, rebuilt.DerivedDays = nil, nil // The log and the cells give those again.
+		rebuilt.Caveats = nil // The log and the cells give those again.
 	case !errors.Is(err, encoding.ErrDamaged):
 		return err
 	default:

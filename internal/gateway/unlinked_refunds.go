@@ -12,8 +12,8 @@ import (
 
 // unlinkedRefund stands for the returns and voids with lines of one day that can have their originals on saleDays.
 type unlinkedRefund struct {
-	saleOrigins originSet
-	saleDays    cell.DayRange
+	source   refundSource
+	saleDays cell.DayRange
 }
 
 // loadUnlinkedRefunds returns the refunds of day that name an id which is not recorded.
@@ -22,18 +22,29 @@ func (e *engine) loadUnlinkedRefunds(day cell.Day) (refunds []unlinkedRefund, _ 
 	if noted.unlinkedRefunds != nil {
 		return *noted.unlinkedRefunds, nil
 	}
-	isWhole, err := e.scanDay(day, noted.First, noted.Last, func(r *link.Record) error {
-		if r.OriginalID == "" || r.SaleSequence != 0 || r.Kind != link.KindReturn && !r.HasOwnLines() {
-			return nil
+	var unlinked []link.Record
+	schemes := dateSchemes{}
+	isWhole, err := e.scanDay(day, noted.recordSpan, func(r *link.Record) error {
+		if r.Kind == link.KindSale {
+			schemes.addID(e.getOrigin(r), r.ID, day)
 		}
-		original, err := e.links.FindTransaction(r.OriginalID)
-		origin := e.getOrigin(r)
-		refund := unlinkedRefund{origin.getOthers(r.ID, r.OriginalID), e.getOriginalDays(r.OriginalID, r.Time, origin)}
-		if original == nil && !slices.Contains(refunds, refund) {
-			refunds = append(refunds, refund)
+		isUnknown, err := e.links.NamesUnknownID(r)
+		if isUnknown {
+			unlinked = append(unlinked, *r)
 		}
 		return err
 	})
+	for index := range unlinked {
+		r := &unlinked[index]
+		origin := e.getOrigin(r)
+		refund := unlinkedRefund{
+			newRefundSource(origin, r.ID, r.OriginalID),
+			e.getOriginalDays(schemes.listDates(origin, r.OriginalID), r.Time, origin),
+		}
+		if !slices.Contains(refunds, refund) {
+			refunds = append(refunds, refund)
+		}
+	}
 	if isWhole {
 		noted.unlinkedRefunds = &refunds
 		e.state.Origins[day] = noted
@@ -48,19 +59,19 @@ func (e *engine) checkUnlinkedRefunds(day cell.Day) error {
 		return nil
 	}
 	var saleDays, possibleDays daySet
-	window := e.extendToUnlinkedDays(cell.DayRange{First: day - cell.Day(e.catalog.CorrectionWindowDays) - 1, Last: day})
+	window := cell.DayRange{First: day - cell.Day(e.getWindowDays(day)) - 1, Last: day}
 	isWithheld := e.builder.withholding.contains(day)
 	saved, received := e.state.UnlinkedDays[day], e.state.Received[day]
 	hasUnlinkedRefund := received.UnlinkedCount > 0 || !received.UnlinkedVoids.IsZero()
-	if hasUnlinkedRefund && (len(saved) > 0 || e.hasSeveralOrigins(window)) {
+	if hasUnlinkedRefund && (len(saved) > 0 || len(e.state.Unmarked.Series) > 0 || e.hasSeveralOrigins(window)) {
 		refunds, err := e.loadUnlinkedRefunds(day)
 		if err != nil {
 			return err
 		}
 		for _, refund := range refunds {
-			days := e.selectOriginDays(refund.saleDays, refund.saleOrigins)
+			days := e.selectOriginDays(refund.saleDays, refund.source)
 			if len(days) > 0 && isWithheld {
-				days = e.selectOriginDays(window, refund.saleOrigins)
+				days = e.selectOriginDays(window, refund.source)
 			}
 			if refund.saleDays.First <= refund.saleDays.Last {
 				possibleDays.add(refund.saleDays.First, refund.saleDays.Last)
@@ -87,15 +98,6 @@ func (e *engine) checkUnlinkedRefunds(day cell.Day) error {
 	return nil
 }
 
-// extendToUnlinkedDays returns window with the days that are flagged for the refunds of window.Last, since the
-// correction window may have been longer at their arrival.
-func (e *engine) extendToUnlinkedDays(window cell.DayRange) cell.DayRange {
-	if saved := e.state.UnlinkedDays[window.Last]; len(saved) > 0 {
-		window.First = min(window.First, saved[0].First)
-	}
-	return window
-}
-
 func (e *engine) hasSeveralOrigins(days cell.DayRange) bool {
 	var origins originSet
 	for day := days.First; day <= days.Last; day++ {
@@ -107,6 +109,29 @@ func (e *engine) hasSeveralOrigins(days cell.DayRange) bool {
 func (e *engine) hasAllRecords(day cell.Day) bool {
 	noted, isNoted := e.state.Origins[day]
 	return isNoted && noted.First >= e.state.Log.Start
+}
+
+// listAwaitedCopies returns the sales of other origins than a refund's that added can repeat, if that refund names
+// added, whose day is flagged. To send that sale is the remedy of the flag, so it must not count twice.
+func (e *engine) listAwaitedCopies(added *link.Record) (copies []*link.Record, _ error) {
+	if len(e.state.UnlinkedDays) == 0 || added.Kind != link.KindSale {
+		return nil, nil
+	}
+	refund, err := e.links.FindRefund(added.ID)
+	if refund == nil || !e.state.listUnlinkedDays().contains(added.Day) {
+		return nil, err
+	}
+	key, times, origin := getAmountsKey(added), listEqualTimes(added.Time, true), e.getOrigin(refund)
+	_, err = e.scanDay(added.Day, e.state.Origins[added.Day].recordSpan, func(r *link.Record) error {
+		if key.UnixTime = r.Time; slices.Contains(times, r.Time) && getAmountsKey(r) == key &&
+			(e.getOrigin(r) != origin || origin&(originUnmarked|originUnmarkedImport) != 0) {
+			found := *r
+			found.Lines = slices.Clone(r.Lines)
+			copies = append(copies, &found)
+		}
+		return nil
+	})
+	return copies, err
 }
 
 // listUnlinkedDays returns the days of those refunds, and those on which their originals can be.

@@ -1,10 +1,10 @@
 package gateway
 
 import (
+	"fmt"
+	"strconv"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestAmbiguousDateWithinAnUnknownIDNarrowsNoFlaggedDays(t *testing.T) {
@@ -51,12 +51,54 @@ func TestLoweredWindowKeepsTheFlagsOfAnUnlinkedReturn(t *testing.T) {
 }
 
 func TestWindowLoweredOnTheDayOfAnUnlinkedReturnFlagsBothDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the days \[\] are unverified, expected \[1 10\]`) {
-		return
+	for _, hasRestart := range []bool{false, true} {
+		s := newStoreWithUnlinkedReturn(t, formatReceiptID(tillIDFormat, 1, 10))
+		s.setCorrectionWindow(5)
+		for hour := time.Duration(2); hasRestart && hour < 6; hour++ { // These releases delete day 1.
+			s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+			s.syncCentral()
+			s.advanceTo(10*oneDay + hour*time.Hour)
+		}
+		s.tradeOnDay(11)
+		s.settle()
+		s.requireFlaggedDays(10, 1, 10)
 	}
-	s := newStoreWithUnlinkedReturn(t, formatReceiptID(tillIDFormat, 1, 10))
-	s.setCorrectionWindow(5)
-	s.tradeOnDay(11)
+}
+
+func TestDateWithinAnUnknownIDNarrowsTheFlaggedDays(t *testing.T) {
+	formatID := func(layout string, offset, number int) string {
+		return fmt.Sprintf("T42%s%04d", getTestDay(offset).Time().Format(layout), number)
+	}
+	for _, c := range []struct {
+		layout    string
+		saleCount int
+		expected  []int
+	}{
+		{"20060102", 20, []int{1, 4}},
+		{"02012006", 20, []int{1, 4}},
+		{"01022006", 20, []int{1, 4}},
+		{"20060102", minDatedIDCount - 1, []int{1, 2, 3, 4}},
+	} {
+		s := newStoreWithOrigin(t, originImport)
+		for number := range c.saleCount {
+			s.send(newSale(formatID(c.layout, 4, number), 4*oneDay+time.Hour, 100))
+		}
+		s.send(newReturn("return", formatID(c.layout, 1, 10), 4*oneDay+time.Hour, 100))
+		s.advanceTo(5*oneDay + 8*time.Hour)
+		s.settle()
+		s.requireFlaggedDays(4, c.expected...)
+	}
+}
+
+func TestYearAndRunningNumberOfATillsIDsAreNoDate(t *testing.T) {
+	s := newStoreWithOrigin(t, originImport)
+	today, err := strconv.Atoi(getTestDay(4).Time().Format("20060102"))
+	s.requireNoError(err)
+	for number := range 20 {
+		s.send(newSale(fmt.Sprint("INV", today+number), 4*oneDay+time.Hour, 100))
+	}
+	s.send(newReturn("return", fmt.Sprint("INV", today-1), 4*oneDay+time.Hour, 100))
+	s.advanceTo(5*oneDay + 8*time.Hour)
 	s.settle()
-	s.requireFlaggedDays(10, 1, 10)
+	s.requireFlaggedDays(4, 1, 2, 3, 4)
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestOneLateSaleMakesNoUnmarkedImport(t *testing.T) {
@@ -42,17 +40,6 @@ func TestTillWithTheSpellingOfAWatcherKeepsItsUnmarkedDaysExact(t *testing.T) {
 	}
 }
 
-func TestDateWithinAnUnknownIDNarrowsTheFlaggedDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the days \[1 2 3 4\] are unverified, expected \[1 4\]`) {
-		return
-	}
-	s := newStoreWithOrigin(t, originImport)
-	s.send(newReturn("return", formatReceiptID("T42%s%04d", 1, 10), 4*oneDay+time.Hour, 100))
-	s.advanceTo(5*oneDay + 8*time.Hour)
-	s.settle()
-	s.requireFlaggedDays(4, 1, 4)
-}
-
 func TestDeletedDayLosesTheFlagThatOnlyHidAWithheldReturn(t *testing.T) {
 	s := newTestStore(t)
 	s.tradeOnDay(0)
@@ -86,21 +73,7 @@ func TestDeletedDayLosesTheFlagThatOnlyHidAWithheldReturn(t *testing.T) {
 	}
 }
 
-func TestReturnOfAnUndatedIDFlagsOnlyItsSalesDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the days \[1 2 3 4\] are unverified, expected \[2 4\]`) {
-		return
-	}
-	s := newStoreWithOrigin(t, originImport)
-	s.send(newReturn("return", "T0010", 4*oneDay+time.Hour, 100)) // It means a sale of day 2.
-	s.advanceTo(5*oneDay + 8*time.Hour)
-	s.settle()
-	s.requireFlaggedDays(4, 2, 4)
-}
-
 func TestVoidWithAPlainNumberFlagsTheDayOfAnUnmarkedWatchedSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact without the void`) {
-		return
-	}
 	s := newUpgradedStore(t, 0, newReceipts(derivedIDFormat))
 	s.sendForCodes(false, newVoid(formatReceiptID("9-%s-%d", 2, 1), "5010", 2*oneDay+8*time.Hour))
 	s.settle()
@@ -109,10 +82,42 @@ func TestVoidWithAPlainNumberFlagsTheDayOfAnUnmarkedWatchedSale(t *testing.T) {
 	}
 }
 
-func TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the days \[1 3\] are unverified, expected \[\]`) {
-		return
+func TestTillThatContinuesAnUnmarkedSeriesKeepsItsDaysExact(t *testing.T) {
+	for _, idFormat := range []string{"T%.0s%d", derivedIDFormat} {
+		s := newUpgradedStore(t, 2*oneDay, newReceipts(idFormat))
+		s.tradeOnDay(3)
+		s.send(newSale(formatReceiptID(idFormat, 3, 77), 3*oneDay+time.Hour, 100),
+			newReturn("R1", "NO-RECEIPT", 3*oneDay+time.Hour, 100))
+		s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+		s.advanceTo(4*oneDay + 8*time.Hour)
+		s.settle()
+		s.requireFlaggedDays(2)
 	}
+}
+
+func TestNightlyUploadOfRandomIDsIsNoUnmarkedImport(t *testing.T) {
+	sales := newReceipts("%.0sa1b%dc")
+	sales[0].ID = "ab123456"
+	s := newUpgradedStore(t, 2*oneDay, sales)
+	s.sendForCodes(false, newVoid("c4d5e6f7", "f7e6d5c4", 2*oneDay+8*time.Hour))
+	s.settle()
+	s.requireFlaggedDays(2)
+	if s.isFlagged(1) {
+		t.Error("day 1 is flagged, although only one of its ids is letters and a number")
+	}
+}
+
+func TestImportedVoidFlagsTheUnmarkedDaysOfANightlyUpload(t *testing.T) {
+	s := newUpgradedStore(t, 2*oneDay, newReceipts("T%.0s%d"))
+	s.sendFrom(originImport,
+		newVoid(formatReceiptID(derivedIDFormat, 2, 1), formatReceiptID(derivedIDFormat, 1, 10), 2*oneDay+8*time.Hour))
+	s.settle()
+	if !s.isFlagged(1) {
+		t.Error("day 1 is exact without the void")
+	}
+}
+
+func TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport(t *testing.T) {
 	s := newUpgradedStore(t, 2*oneDay, newReceipts("5%.0s%d"))
 	s.tradeOnDay(3)
 	s.send(newReturn("7", "8", 3*oneDay+time.Hour, 100))

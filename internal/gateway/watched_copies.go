@@ -93,7 +93,7 @@ func (e *engine) countWatchedCopies(day cell.Day) (int, error) {
 		return *noted.copyCount, nil
 	}
 	keys, identifiedKeys := map[bool][]copyKey{}, map[bool][]copyKey{} // By IsWatched.
-	isWhole, err := e.scanDay(day, noted.First, noted.Last, func(r *link.Record) error {
+	isWhole, err := e.scanDay(day, noted.recordSpan, func(r *link.Record) error {
 		if r.HasDerivedID || r.Kind != link.KindSale && r.Kind != link.KindReturn {
 			return nil
 		}

@@ -93,7 +93,8 @@ func (s *sender) explainUnverifiedDay(day cell.Day) string {
 		switch {
 		case !flagged.Contains(day):
 		case flagged.Reason == "unlinked_refund":
-			return "a refund names an unknown original, which may be recorded under the id of another source"
+			return "a refund names an unknown original, which may be recorded under the id of another source; " +
+				"import that sale as JSON Lines under the id that the refund names"
 		case flagged.Reason == "unconfirmed_currency":
 			return "it was imported in a currency that the chain file does not name; set currency there if every store " +
 				"uses it, and run storesum cluster apply"

@@ -132,3 +132,12 @@ func TestRejectedVoidFlagsOnlyTheDaysOfOtherOrigins(t *testing.T) {
 		}
 	}
 }
+
+func TestImportOfTheNamedSaleVerifiesTheDaysOfAnUnlinkedReturn(t *testing.T) {
+	s := importRefund(t, datedMapping, "return", "2027-01-05,0,1000,0,1")
+	s.checkExactness("2027-01-05", false)
+	s.checkImport("14500", "", journalMapping, strings.Replace(repeatRow(liveSale, 10, 1), "T0010", "3-20270104-10", 1))
+	s.closeDay("2027-01-05", map[string]int{})
+	s.checkExactness("2027-01-04", true)
+	s.checkExactness("2027-01-05", true)
+}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestExportWithoutSecondsRepeatsATillsDay(t *testing.T) {
@@ -34,9 +32,6 @@ func TestExportWithoutSecondsIsNoRepeatOfABusyLaneWithItsPrices(t *testing.T) {
 }
 
 func TestExportWithoutSecondsRepeatsWatchedReceiptsOfOnePrice(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the sales are 20000 cents, expected 10000`) {
-		return
-	}
 	s := newTestStore(t, testCatalog)
 	header := strings.Replace(journalHeader, "\n", ",OriginalDate\n", 1)
 	s.postWatched(datedMapping, header+repeatRow("1,%[1]d,2027-01-04T16:%[1]d:07Z,L%[1]d,milk,1,10.00,sale,,", 10, 10))
