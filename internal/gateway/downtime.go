@@ -43,7 +43,8 @@ func (e *engine) markDowntimes() {
 	if len(e.state.Activity) == 0 {
 		return
 	}
-	days := slices.Clone(e.failedBatchDays)
+	e.markFailedRefunds()
+	days := slices.Clone(e.failedBatchDays.all)
 	for _, downtime := range append(e.clock.listDowntimes(e.savedClock), e.refreshUnmeasuredRestarts()...) {
 		if !isCovered {
 			days.add(e.getDay(downtime.Start), e.getDay(downtime.End))

@@ -18,11 +18,22 @@ const (
 	failedDaysName                   = "failed-days"
 	failedDaysFormat encoding.Format = "SSGWFLD1"
 	// maxFailedRangeCount keeps the file within one sector, which is overwritten atomically.
-	maxFailedRangeCount = 32
+	maxFailedRangeCount = 24
 )
 
-// failedDayRanges is the payload of the file failedDaysName. An unused range is zero.
-type failedDayRanges [maxFailedRangeCount]struct{ First, Last int32 }
+// failedDays may lack a batch. refunds has those of all that may lack a refund of another transaction. The sets are
+// never changed in place.
+type failedDays struct{ all, refunds daySet }
+
+func (d failedDays) join(other failedDays) failedDays {
+	joined := failedDays{slices.Clone(d.all), slices.Clone(d.refunds)}
+	joined.all.addAll(other.all)
+	joined.refunds.addAll(other.refunds)
+	return joined
+}
+
+// failedDayRanges is the payload of the file failedDaysName: all, and then refunds. An unused range is zero.
+type failedDayRanges [2][maxFailedRangeCount]struct{ First, Last int32 }
 
 // addFailedBatches notes that group was not saved. Unless it is sent again, today and the days of its lines lack it.
 func (s *session) addFailedBatches(group []*batch) {
@@ -31,59 +42,90 @@ func (s *session) addFailedBatches(group []*batch) {
 	}
 	now := s.clock.readTime().now
 	today := s.getDay(now.Unix())
-	days := daySet{{First: today, Last: today}}
+	days := failedDays{all: daySet{{First: today, Last: today}}}
 	for _, member := range group {
 		for index := range member.lines {
-			instant := member.lines[index].Time
-			if member.lane == nil && instant.Before(now) && now.Sub(instant) <= s.getWindow() {
-				days.add(s.getDay(instant.Unix()), s.getDay(instant.Unix()))
+			line := &member.lines[index]
+			if member.lane != nil || now.Sub(line.Time) > s.getWindow() {
+				continue
+			}
+			day := s.getDay(minTime(line.Time, now).Unix())
+			days.all.add(day, day)
+			if line.OriginalID != "" {
+				days.refunds.add(day, day)
 			}
 		}
 	}
-	s.failedBatchDays.addAll(days)
-	days.addAll(s.uncommittedFailedDays)
-	s.saveFailedDays(days)
+	s.failedBatchDays = s.failedBatchDays.join(days)
+	s.saveFailedDays(days.join(s.uncommittedFailedDays))
+}
+
+// markFailedRefunds flags the days that a refund of a failed batch can revise, until its own day is verified. Their
+// own control totals do not count it. They are all of its window, since the mark must not show the day of one basket.
+func (e *engine) markFailedRefunds() {
+	for day := range e.failedBatchDays.refunds.subtract(e.state.VerifiedDays).iterateDays {
+		dayStart, _ := e.store.Calendar.GetDayBounds(day)
+		revised := slices.Clone(e.state.RevisedDays[day])
+		for saleDay := e.getFirstDoubtfulDay(dayStart.Unix()); saleDay < day; saleDay++ {
+			if e.state.Activity[saleDay] != nil {
+				revised.add(saleDay, saleDay)
+			}
+		}
+		if e.hasLanes(day) || slices.Equal(revised, e.state.RevisedDays[day]) {
+			continue
+		} else if e.state.RevisedDays == nil {
+			e.state.RevisedDays = map[cell.Day]daySet{}
+		}
+		e.state.UnverifiedDays.add(day, day)
+		e.state.RevisedDays[day], e.needsCheckpoint = revised, true
+	}
 }
 
 // forgetFailedDays follows a commit that has saved the marks of committed. It also allocates the file.
-func (s *session) forgetFailedDays(committed daySet) {
-	if len(committed) > 0 || !s.hasFailedDaysFile {
-		s.saveFailedDays(s.uncommittedFailedDays.subtract(committed))
+func (s *session) forgetFailedDays(committed failedDays) {
+	if uncommitted := s.uncommittedFailedDays; len(committed.all) > 0 || !s.hasFailedDaysFile {
+		s.saveFailedDays(failedDays{uncommitted.all.subtract(committed.all), uncommitted.refunds.subtract(committed.refunds)})
 	}
 }
 
 func (s *session) readFailedDays() error {
 	payload, err := vfs.ReadChecksummed(s.directory, failedDaysName, failedDaysFormat)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, encoding.ErrDamaged) {
+	var ranges failedDayRanges
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, encoding.ErrDamaged) ||
+		err == nil && len(payload) != binary.Size(&ranges) {
 		return nil // forgetFailedDays replaces it.
 	}
-	var ranges failedDayRanges
 	if err == nil {
 		_, err = binary.Decode(payload, binary.LittleEndian, &ranges)
 	}
-	for _, days := range ranges {
-		if days.First != 0 {
-			s.failedBatchDays.add(cell.Day(days.First), cell.Day(days.Last))
+	for setIndex, set := range [...]*daySet{&s.failedBatchDays.all, &s.failedBatchDays.refunds} {
+		for _, days := range ranges[setIndex] {
+			if days.First != 0 {
+				set.add(cell.Day(days.First), cell.Day(days.Last))
+			}
 		}
 	}
-	s.uncommittedFailedDays, s.hasFailedDaysFile = slices.Clone(s.failedBatchDays), err == nil
+	s.uncommittedFailedDays, s.hasFailedDaysFile = s.failedBatchDays, err == nil
 	return err
 }
 
-func (s *session) saveFailedDays(days daySet) {
-	days.coalesceRanges(maxFailedRangeCount)
-	s.uncommittedFailedDays = days
+// saveFailedDays takes over days.
+func (s *session) saveFailedDays(days failedDays) {
 	var ranges failedDayRanges
-	for index, dayRange := range days {
-		ranges[index].First, ranges[index].Last = int32(dayRange.First), int32(dayRange.Last)
+	for setIndex, set := range [...]*daySet{&days.all, &days.refunds} {
+		set.coalesceRanges(maxFailedRangeCount)
+		for index, dayRange := range *set {
+			ranges[setIndex][index].First, ranges[setIndex][index].Last = int32(dayRange.First), int32(dayRange.Last)
+		}
 	}
+	s.uncommittedFailedDays = days
 	payload, err := binary.Append(nil, binary.LittleEndian, &ranges)
 	if err == nil {
 		err = s.writeFailedDays(payload)
 	}
 	if err != nil {
 		s.logger.Warn("writing the file "+failedDaysName+" failed; unless a commit precedes the next stop, these days "+
-			"of failed batches will lack their mark", "days", days, "error", err)
+			"of failed batches will lack their mark", "days", days.all, "error", err)
 	}
 }
 

@@ -21,7 +21,7 @@ func TestStopOnAFullDiskKeepsTheDaysOfFailedBatches(t *testing.T) {
 		s.advanceTo(6 * oneDay)
 		s.requireUnverifiedDays("1..1 4..4")
 		s.restart(s.disk.CopyAfterPowerLoss(nil))
-		if len(s.failedBatchDays) > 0 {
+		if len(s.failedBatchDays.all) > 0 {
 			t.Errorf("the file %s still has the committed days %v", failedDaysName, s.failedBatchDays)
 		}
 	}

@@ -67,7 +67,7 @@ type session struct {
 	hasClaimed bool
 	// failedBatchDays may lack a batch that was not saved. The file failedDaysName has uncommittedFailedDays, those of
 	// them that no commit has marked.
-	failedBatchDays, uncommittedFailedDays daySet
+	failedBatchDays, uncommittedFailedDays failedDays
 	hasFailedDaysFile                      bool
 	// hasOwnMark and hasCopiedMark describe the file runningMarkName.
 	hasOwnMark, hasCopiedMark bool
@@ -118,7 +118,7 @@ func Open(config Config) (*Gateway, error) {
 	g.startLogEnd = new(g.committedLogEnd)
 	if g.RunDueReleases() == nil { // It logs a failure. A gateway must start on a full disk.
 		g.ensureRunningMark()
-		g.forgetFailedDays(nil)
+		g.forgetFailedDays(failedDays{})
 	}
 	return g, nil
 }
@@ -202,9 +202,9 @@ func (g *Gateway) updateLocked(change func(*engine) error, ingestMutex *sync.Mut
 		return 0, err
 	}
 	hasWritten := false
-	var markedDays daySet
+	var markedDays failedDays
 	if len(g.engine.state.Activity) > 0 { // markDowntimes waits for the first transaction.
-		markedDays = slices.Clone(g.uncommittedFailedDays)
+		markedDays = g.uncommittedFailedDays
 	}
 	if err == nil {
 		hasWritten, err = g.engine.commitChanges()

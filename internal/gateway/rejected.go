@@ -24,6 +24,8 @@ type rejectedList struct {
 	EvictedRefunds map[cell.Day]evictedRefunds `json:"evicted_refunds,omitempty"`
 	// EvictedVoids has, by link.HashID of its original's id, the day of each evicted void that was waiting.
 	EvictedVoids map[uint64]cell.Day `json:"evicted_voids,omitempty"`
+	// DroppedVoidDays has the days of those for which EvictedVoids was full. Any earlier transaction can be an original.
+	DroppedVoidDays daySet `json:"dropped_void_days,omitempty"`
 	// ClearedRefundDays would have been changed by a refund of a cleared day that has left Entries unsaved. Their own
 	// control totals do not count it, so only a clearing ends their gap.
 	ClearedRefundDays daySet `json:"cleared_refund_days,omitempty"`

@@ -35,7 +35,10 @@ func (e *engine) evictRejections(windowStart time.Time) {
 			void := entry.Transaction
 			e.state.Received.add(e.getDay(void.Time.Unix()), dayTotals{EvictedVoidCount: 1})
 			e.needsCheckpoint = true
-			e.rejected.addEvictedVoid(void.OriginalID, e.getDay(void.Time.Add(link.MaxVoidLead).Unix()))
+			if !e.rejected.addEvictedVoid(void.OriginalID, e.getDay(void.Time.Add(link.MaxVoidLead).Unix())) {
+				e.rejected.DroppedVoidDays.add(e.getDay(void.Time.Unix()), e.getDay(void.Time.Unix()))
+				e.rejected.DroppedVoidDays.coalesceRanges(maxRangesPerReason)
+			}
 		}
 	}
 	e.rejected.evictEntries(isExpired)
@@ -142,15 +145,38 @@ func (l *rejectedList) clearEvictedRefunds(days cell.DayRange) {
 	}
 }
 
-func (l *rejectedList) addEvictedVoid(originalID string, day cell.Day) {
-	if len(l.EvictedVoids) < maxEvictedVoidCount {
-		l.EvictedVoids[link.HashID(originalID)] = max(day, l.EvictedVoids[link.HashID(originalID)])
+func (l *rejectedList) addEvictedVoid(originalID string, day cell.Day) (isAdded bool) {
+	if len(l.EvictedVoids) >= maxEvictedVoidCount {
+		return false
+	}
+	l.EvictedVoids[link.HashID(originalID)] = max(day, l.EvictedVoids[link.HashID(originalID)])
+	return true
+}
+
+// addDroppedVoidGaps makes a gap of the day of added, a new sale or return, for each dropped void that can name it.
+func (e *engine) addDroppedVoidGaps(added *link.Record) {
+	l := e.rejected
+	if len(l.DroppedVoidDays) == 0 {
+		return
+	}
+	later := daySet{{First: e.getDay(added.Time - int64(link.MaxVoidLead/time.Second)), Last: cell.MaxDay}}
+	for voidDay := range l.DroppedVoidDays.intersect(later).iterateDays {
+		refunds := l.EvictedRefunds[voidDay]
+		if refunds.HasVoid && refunds.Days.contains(added.Day) {
+			continue
+		}
+		refunds.Days.add(added.Day, added.Day)
+		l.EvictedRefunds[voidDay], l.needsSnapshot = evictedRefunds{refunds.Days, true}, true
 	}
 }
 
 // reportEvictedVoid lists the void of added, a new record, as rejected if it has waited for added and was evicted.
 func (e *engine) reportEvictedVoid(added *link.Record, now time.Time) {
-	if len(e.rejected.EvictedVoids) == 0 || added.Kind == link.KindVoid {
+	if added.Kind == link.KindVoid {
+		return
+	}
+	e.addDroppedVoidGaps(added)
+	if len(e.rejected.EvictedVoids) == 0 {
 		return
 	}
 	voidDay, found := e.rejected.EvictedVoids[link.HashID(added.ID)]

@@ -4,14 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestOriginalOfAnEvictedVoidBeyondTheLimitIsAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is exact with a voided sale`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeDays(1, 1)
 	for index := range maxEvictedVoidCount {
@@ -23,5 +18,11 @@ func TestOriginalOfAnEvictedVoidBeyondTheLimitIsAGap(t *testing.T) {
 	s.closeWithRecordedCounts(0, 0)
 	if !s.isFlagged(0) {
 		t.Error("day 0 is exact with a voided sale")
+	}
+	s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+	s.sendForCodes(true, newSales("earlier-history", 20, 9*time.Hour-oneDay)...)
+	s.closeWithRecordedCounts(-1, -1)
+	if !s.isFlagged(-1) || s.isFlagged(5) {
+		t.Errorf("isFlagged is %t for day -1 and %t for day 5, expected true and false", s.isFlagged(-1), s.isFlagged(5))
 	}
 }

@@ -5,14 +5,9 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestFailedSaveOfAReturnFlagsTheDayOfItsSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is exact without the refund of its sale`) {
-		return
-	}
 	const returnTime = 35 * time.Hour
 	s := newVerifiedStore(t)
 	s.disk.SetFreeSpace(0)
@@ -27,5 +22,16 @@ func TestFailedSaveOfAReturnFlagsTheDayOfItsSale(t *testing.T) {
 	}
 	if !s.isFlagged(0) {
 		t.Error("day 0 is exact without the refund of its sale")
+	}
+	s.closeWithTotals(0, 3000, 0, 30)
+	s.closeWithTotals(1, 500_000, 100, 5000)
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	if !s.isFlagged(0) {
+		t.Error("day 0 is exact, although the totals of day 1 differ")
+	}
+	s.send(failed...)
+	s.settle()
+	if s.isFlagged(0) || s.isFlagged(1) {
+		t.Errorf("after the retry, the gaps are %q and %v is unverified", s.formatGaps(), s.GetStatus().Unverified)
 	}
 }
