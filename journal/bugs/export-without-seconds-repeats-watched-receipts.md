@@ -1,4 +1,4 @@
-# An export without seconds repeats watched receipts of one price
+# An export without seconds repeated watched receipts of one price
 
 **Found by** an independent tester (a model), before the release.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The importer compares, and the gateway lists no shoppers to it. Without them, a second lane that sells that price in the same minutes gives the same rows.
 
-**Open.** The gateway could compare an imported line's shopper with watched records, as it does in the other order. That needs an index of them, and was not tried.
+**Fix.** The gateway compares an imported line with the watched records of its minute, as it does in the other order. The same shopper and lines make it a duplicate under the same number, and a `conflict` under another.
 
-**Test.** `importer.TestExportWithoutSecondsRepeatsWatchedReceiptsOfOnePrice` is marked.
+**Cost.** An import scans each day with watched records once. A shopper's second, equal purchase within a minute is a `conflict` if only the first was watched. Anonymous receipts of one price still count again, on an unverified day.
+
+**Test.** `importer.TestExportWithoutSecondsRepeatsWatchedReceiptsOfOnePrice`.

@@ -6,8 +6,10 @@
 
 **Cause.** The sale's possible days were recomputed from the current window. Only a cache had kept the earlier range.
 
-**Fix.** The window of a day's refunds reaches back to the first day that is already flagged for them.
+**First fix.** The window of a day's refunds reached back to the first day that was already flagged for them. The flags are first computed when the return's day ends, so a window that was lowered on that day left both days exact.
 
-**Open.** The flags are first computed when the return's day ends. If the window is lowered before that, nothing records the longer one. A fix needs the window of each day in the checkpoint, and was not attempted. `gateway.TestWindowLoweredOnTheDayOfAnUnlinkedReturnFlagsBothDays` is marked.
+**Fix.** Each day keeps the longest window under which one of its records arrived. The origins of a deleted day stay while an open day's window has it.
 
-**Test.** `gateway.TestLoweredWindowKeepsTheFlagsOfAnUnlinkedReturn`.
+**Rejected.** `longer_window_days` expires by the clock, so a gateway that is off for long could lose it first. It would also flag returns that arrive after the edit.
+
+**Tests.** `gateway.TestLoweredWindowKeepsTheFlagsOfAnUnlinkedReturn`, `gateway.TestWindowLoweredOnTheDayOfAnUnlinkedReturnFlagsBothDays`.

@@ -4,10 +4,12 @@
 
 **Symptom.** After a recovery from CSV, a till returned `T202502090001`. Every recovered day became unverified for good, where the manual said two.
 
-**Cause.** Only a date between hyphens narrowed the sale's days.
+**Cause.** Only a date between hyphens narrowed the sale's days. The flags were to end when the original arrived, but a till's copy of an imported sale is a duplicate, which linked nothing. `unverified_remedy` named control totals, which do not end them.
 
-**Failed fix.** The only `YYYYMMDD` of the window anywhere in the id narrowed them too. That [flagged wrong days](year-and-number-read-as-a-date.md), and was removed. The recovery page states the rule.
+**Failed fix.** The only `YYYYMMDD` of the window anywhere in the id narrowed them too. That [flagged wrong days](year-and-number-read-as-a-date.md), and was removed.
 
-**Open.** An id without a date between hyphens still flags each imported day of the window. The return names no day, and a shopper or an amount does not prove which sale it means. A clearing changes only gaps, and would gain nothing: these days are already complete, and cleared days are never exact.
+**Fix.** Eight digits are a date where the origin's recorded ids have theirs. The sale, sent under the named id, links its refunds and ends the flags. The remedy's text names that step. See [the decision](../decisions/remedy-of-unlinked-refunds.md).
 
-**Tests.** `gateway.TestDateWithinAnUnknownIDNarrowsTheFlaggedDays` and `gateway.TestReturnOfAnUndatedIDFlagsOnlyItsSalesDay` are marked.
+**Tests replaced.** `TestReturnOfAnUndatedIDFlagsOnlyItsSalesDay` expected day 2 for a return of `T0010`, although days 1 to 3 had equal sales: a sale of day 1 gives the same input. `TestDateWithinAnUnknownIDNarrowsTheFlaggedDays` had no till's id in the spelling of the unknown one, so its digits could be a year and a number. It now has 20.
+
+**Tests.** `gateway.TestDateWithinAnUnknownIDNarrowsTheFlaggedDays`, `gateway.TestResentSaleEndsTheFlagsOfAReturnOfAnUndatedID`, `gateway.TestResentOriginalsEndTheFlagsOfUnlinkedRefunds` (900 seeds passed), `importer.TestImportOfTheNamedSaleVerifiesTheDaysOfAnUnlinkedReturn`.

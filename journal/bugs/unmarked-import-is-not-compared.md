@@ -6,4 +6,4 @@
 - **Fix.** The upgrade notes the records that an import can have written, and they are compared as imported ones are. See [the decision](../decisions/derived-ids.md), which also has what remains.
 - **Checked** with the built 0.5.0: it imported 60 sales; after the upgrade their 60 copies were duplicates, and a void flagged the day.
 - **Test.** `gateway.TestResentSaleOfAnUnmarkedImportCountsOnce`, `gateway.TestTillsVoidOfAnUnmarkedImportFlagsItsDay`. Their first versions imported JSON Lines with no upgrade, which no fix could tell from a till's.
-- **Open.** Imported ids with letters and no date, as under `receipt_scope: store`. A till that uploads such ids late, and sends totals, leaves the same log. Treating those as imported was tried, and flagged two recorded directories of ordinary tills. It ends one correction window after the upgrade. `gateway.TestTillsVoidOfAnUnmarkedImportWithLettersFlagsItsDay` is marked.
+- **Ids with letters,** as under `receipt_scope: store`, were left out at first: treating them as imported flagged two recorded directories of ordinary tills. They now count [by their series](../decisions/series-of-unmarked-ids.md). `gateway.TestTillsVoidOfAnUnmarkedImportWithLettersFlagsItsDay`.

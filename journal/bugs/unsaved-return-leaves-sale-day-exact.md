@@ -1,8 +1,10 @@
-# A return that could not be saved leaves its sale's day exact
+# A return that could not be saved left its sale's day exact
 
 - **Found by** an independent tester (a model), by reading.
-- **State.** Open. No fix was built.
-- **Symptom.** A batch with a return fails on a full disk, and the till does not retry. The return's day is unverified. Its sale's day stays exact without the refund, even after the totals of the return's day differ. By reading, a return that a till drops during a downtime does the same.
+- **Symptom.** A batch with a return fails on a full disk, and the till does not retry. The return's day is unverified. Its sale's day stays exact without the refund, even after the totals of the return's day differ.
 - **Cause.** `addFailedBatches` marks the days of the lines, and none that they revise.
-- **Considered, not built.** Adding the correction window to the failed days. `markDowntimes` skips verified days, and the totals of a sale's day do not count its later refunds, so they would end the flag without evidence. The doubt must last until the return's day is proven, as an import's `RevisedDays` does, and the file `failed-days` would have to hold that link.
+- **Fix.** `failed-days` also has the days of failed refunds. The traded days of the window before each are its `RevisedDays`, as for an import, so they are unverified until the refund's day is verified.
+- **Rejected.** Adding the window to the failed days: the totals of a sale's day do not count its later refunds, so they would end the flag without evidence. Flagging only the sale's day would show the day of one basket.
+- **Cost.** Without `tills_retry`, a failed batch with a refund flags a window until one day's totals agree. The file has 24 ranges a set, not 32.
+- **Not changed.** A return that a till drops during a downtime still flags only its own day. The gateway has no sign of it, and the rule would flag a window after each restart.
 - **Tests.** `gateway.TestFailedSaveOfAReturnFlagsTheDayOfItsSale`

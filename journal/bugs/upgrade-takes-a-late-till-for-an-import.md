@@ -10,6 +10,6 @@
 
 **Cost.** A few imported receipts among a till's timely ones of the same lane and form now count as the till's.
 
-**Open.** A till that uploads plain numbers nightly leaves the same log as an import, whose days must be flagged. `gateway.TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport` is marked.
+**Second fix.** A till that uploaded plain numbers nightly leaves the same log as an import. But its refund has an id of that series, and names one, so [the series is its own](../decisions/series-of-unmarked-ids.md).
 
-**Test.** `gateway.TestOneLateSaleMakesNoUnmarkedImport`.
+**Tests.** `gateway.TestOneLateSaleMakesNoUnmarkedImport`, `gateway.TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport`.

@@ -6,10 +6,10 @@
 
 **Cause.** Every timely record of 0.5.0 was taken for the refund's own source.
 
-**Fix.** The upgrade notes the days with a lane whose ids are all spelled as a watcher spells them. A refund flags those if neither its id nor its original's is spelled so.
+**Fix.** The upgrade notes the days with a lane whose ids are all spelled as a watcher spells them. A refund flags those unless [its source has that series](../decisions/series-of-unmarked-ids.md), or its original's id is spelled so.
 
 **Rejected.** Flagging every unmarked day would flag each store for one window. One id of the derived form is too little: a till's `lane3-20270104-1000` has it, while its `lane3-20270104-0999` does not.
 
-**Open.** A till whose ids look derived can leave the same log as a watcher, so its refund still flags no unmarked day. `gateway.TestVoidWithAPlainNumberFlagsTheDayOfAnUnmarkedWatchedSale` is marked.
+**First fix.** Any refund whose own id or original's id looked derived was excused, so a void of a plain number from another lane was lost.
 
-**Tests.** `gateway.TestTillsVoidOfAnUnmarkedImportFlagsItsDay`, `gateway.TestTillWithTheSpellingOfAWatcherKeepsItsUnmarkedDaysExact`.
+**Tests.** `gateway.TestVoidWithAPlainNumberFlagsTheDayOfAnUnmarkedWatchedSale`, `gateway.TestTillsVoidOfAnUnmarkedImportFlagsItsDay`, `gateway.TestTillWithTheSpellingOfAWatcherKeepsItsUnmarkedDaysExact`.

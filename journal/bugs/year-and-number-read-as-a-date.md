@@ -10,6 +10,6 @@
 
 **Rejected.** Excluding a year that ends `DDMMYYYY` or `MMDDYYYY` misses `INV20250205`, a year and a running number.
 
-**Cost.** A return of `T202502090001` again flags every imported day of the window. `gateway.TestDateWithinAnUnknownIDNarrowsTheFlaggedDays` is now marked.
+**Later.** A date elsewhere counts again, but only [where the till's recorded ids have theirs](../decisions/remedy-of-unlinked-refunds.md).
 
 **Test.** `gateway.TestAmbiguousDateWithinAnUnknownIDNarrowsNoFlaggedDays`.

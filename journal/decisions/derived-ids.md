@@ -32,6 +32,6 @@ The first version knew only imports and tills, and only voids. The log now marks
 
 - A till's line is compared only if it is no later than the last imported receipt of its day. The first such line after a release scans that day's imports.
 - In a store with several origins, each void of an unknown id flags the other origins' days of a correction window.
-- A store that imports CSV history and then goes live loses exactness for good on each day with a return of an imported sale, and on that sale's day. If its ids have no date, that is every imported day of the window.
+- A store that imports CSV history and then goes live loses exactness on each day with a return of an imported sale, and on that sale's day, [until that sale is sent again](remedy-of-unlinked-refunds.md). If its ids have no date, that is every imported day of the window.
 - A store with both watched and posting lanes scans each changed day at a release. A chance pair can make such a day unverified; in a busy store, a few real copies hide among the chance pairs unless they have a shopper.
-- An import of 0.5.0 that followed a receipt by under 10 minutes, or whose ids have letters and no date, is taken for a till. A copy of it counts, on a day that is unverified or differs from its totals, and a till's refund of it flags nothing.
+- An import of 0.5.0 that followed a receipt by under 10 minutes is taken for a till. A copy of it counts, on a day that is unverified or differs from its totals, and a till's refund of it flags nothing. See also [series](series-of-unmarked-ids.md).

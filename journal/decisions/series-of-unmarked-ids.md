@@ -1,0 +1,21 @@
+# Unmarked records are judged by the series of their ids
+
+## Problem
+
+Records of 0.5.0 have no [origin](derived-ids.md). A refund flagged their days by whether its ids "looked derived". That missed [imports with letters](../bugs/unmarked-import-is-not-compared.md) and [watched sales](../bugs/void-of-a-sale-watched-before-the-upgrade.md), and flagged [nightly uploads](../bugs/upgrade-takes-a-late-till-for-an-import.md).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Flag each day whose ids are spelled unlike the unknown one | Not built. A till that names `NO-RECEIPT` would flag a window in any store. |
+| Compare only with the refund's own id | Not built. Tills can number their returns separately. |
+| **Compare series** | Built. A series is a lane of dated ids, or the text before a number. The upgrade notes the days on which an import or a watcher can have written each. A refund flags them unless it has or names an id of that series, or a till has continued it since. |
+
+The first version compared a till's new sales with the late records of its own series, and made a replay's equal sales conflicts. Within one series, the ids now decide.
+
+## Costs and what remains
+
+- An import and a till that both use plain numbers, but other ones, are one series. The till's refund of an imported sale then flags nothing, and its copy of one counts on a day that is unverified or differs from its totals. A nightly upload leaves the same log, and is the ordinary case.
+- A till's lane with a watcher's spelling that has not traded since the upgrade is flagged by another lane's refund of an undated id.
+- A till's id is parsed once more while a series remains, which is one correction window.
