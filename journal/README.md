@@ -217,6 +217,8 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Importing till exports](decisions/import.md)
 - [Reading files that tills are still writing](decisions/watched-files.md)
 - [An id proves identity only among ids of one origin](decisions/derived-ids.md)
+- [The named sale ends the flags of an unlinked refund](decisions/remedy-of-unlinked-refunds.md)
+- [Unmarked records are judged by the series of their ids](decisions/series-of-unmarked-ids.md)
 - [Each watched byte is saved, pending or a gap, across restarts](decisions/watched-file-state.md)
 - [A watched line names the categories with which it was read](decisions/category-hash-of-watched-lines.md)
 

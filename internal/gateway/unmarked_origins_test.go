@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestOneLateSaleMakesNoUnmarkedImport(t *testing.T) {
@@ -124,4 +126,17 @@ func TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport(t *testing.T) {
 	s.advanceTo(4*oneDay + 8*time.Hour)
 	s.settle()
 	s.requireFlaggedDays(3)
+}
+
+// The log is that of TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport, but an import has written it.
+func TestVoidUnderOtherPlainNumbersFlagsTheDayOfAnUnmarkedImport(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is exact without the void`) {
+		return
+	}
+	s := newUpgradedStore(t, 2*oneDay, newReceipts("5%.0s%d"))
+	s.sendForCodes(false, newVoid("7", "8", 2*oneDay+8*time.Hour))
+	s.settle()
+	if !s.isFlagged(1) {
+		t.Error("day 1 is exact without the void")
+	}
 }

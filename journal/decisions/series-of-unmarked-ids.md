@@ -16,6 +16,6 @@ The first version compared a till's new sales with the late records of its own s
 
 ## Costs and what remains
 
-- An import and a till that both use plain numbers, but other ones, are one series. The till's refund of an imported sale then flags nothing, and its copy of one counts on a day that is unverified or differs from its totals. A nightly upload leaves the same log, and is the ordinary case.
+- An import and a till that both use plain numbers, but other ones, are one series. The till's refund of an imported sale then flags nothing, and its copy of one counts on a day that is unverified or differs from its totals. A nightly upload leaves the same log, and is the ordinary case. `gateway.TestVoidUnderOtherPlainNumbersFlagsTheDayOfAnUnmarkedImport` is marked.
 - A till's lane with a watcher's spelling that has not traded since the upgrade is flagged by another lane's refund of an undated id.
 - A till's id is parsed once more while a series remains, which is one correction window.

@@ -52,8 +52,8 @@ func TestDashboardAndExportShowUnverifiedDays(t *testing.T) {
 	p.waitForText(selectRow("location", "N1"), "≈ 200.00")
 	p.waitForCount(selectRow("location", "A1")+" [data-column=value] .sign", 0)
 	requireSubstrings(t, p.downloadCSV("location"), ",0.00,complete,All received,complete",
-		`,,complete,"All received; Unverified until the tills' control totals are sent, after a replay if data was lost: `+
-			`N1 from 2027-01-02 to 2027-01-02",complete`)
+		`,,complete,"All received; Unverified, usually until the tills' control totals are sent, `+
+			`after a replay if data was lost: N1 from 2027-01-02 to 2027-01-02",complete`)
 	checkUnverifiedOutput(accessFixture{t, cluster})
 
 	p.openPage("from=2027-01-02&to=2027-01-03&grain=day&compare=none&measure=returns&location_level=store")

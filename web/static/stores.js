@@ -103,7 +103,10 @@ function UnverifiedDays({ health: { unverified, has_earlier_unverified } }) {
   return html`<div class="problem">
     <span class="badge">Unverified</span> ${unverified.map(formatRange).join(', ')}
     ${has_earlier_unverified && ', and earlier days'}
-    <p class="note">Send the tills' control totals of these days, after a replay if data was lost.</p>
+    <p class="note">
+      Send the tills' control totals of these days, after a replay if data was lost. The gateway's status lists those
+      that need another step as unverifiable.
+    </p>
   </div>`;
 }
 

@@ -250,7 +250,7 @@ paths:
                     items: {type: object, properties: {from: {type: string, format: date}, to: {type: string, format: date}}}
                   unverifiable:
                     type: array
-                    description: Those of them that no control totals make exact.
+                    description: Those of them that no control totals make exact. They need the sale that the refund names, or the currency in the chain file.
                     items:
                       type: object
                       properties:

@@ -25,7 +25,8 @@ var foldingNotes = []string{
 
 const returnsNote = "Returns by sale date arrive for weeks, so recent ones compare too low; compare by return date"
 
-const unverifiedNote = "Unverified until the tills' control totals are sent, after a replay if data was lost: %s"
+const unverifiedNote = "Unverified, usually until the tills' control totals are sent, " +
+	"after a replay if data was lost: %s"
 
 const pendingReturnsNote = "A selected store has returns that it has not sent yet"
 
