@@ -123,7 +123,8 @@ func (e *engine) listAwaitedCopies(added *link.Record) (copies []*link.Record, _
 	}
 	key, times, origin := getAmountsKey(added), listEqualTimes(added.Time, true), e.getOrigin(refund)
 	_, err = e.scanDay(added.Day, e.state.Origins[added.Day].recordSpan, func(r *link.Record) error {
-		if key.UnixTime = r.Time; slices.Contains(times, r.Time) && getAmountsKey(r) == key &&
+		key.UnixTime = r.Time
+		if slices.Contains(times, r.Time) && getAmountsKey(r) == key &&
 			(e.getOrigin(r) != origin || origin&(originUnmarked|originUnmarkedImport) != 0) {
 			found := *r
 			found.Lines = slices.Clone(r.Lines)
