@@ -29,6 +29,8 @@ type laneLosses struct {
 	Unreported []lane.Span `json:"unreported,omitempty"`
 	// Awaited has, by lane, the time from the last claim of a running lane to the edit that ended it.
 	Awaited map[string]lane.Span `json:"awaited,omitempty"`
+	// DeletedIDs has the originals whose refunds a late lane can still deliver, without their effect.
+	DeletedIDs deletedIDs `json:"deleted_ids,omitzero"`
 }
 
 // noteReplacedOutbox precedes the batch of header. A till, or a relay without a peer, knows nothing of its lost outbox,

@@ -14,17 +14,19 @@ import (
 type segmentSummary struct {
 	positions txlog.Range
 	totals    dailyTotals
+	ids       idHashes
 	lastDay   cell.Day
 	// latestTime is that of a transaction, and latestActivity that of a transaction or an arrival, in Unix seconds.
 	latestTime, latestActivity int64
 }
 
 func (e *engine) summarizeSegment(positions txlog.Range) (*segmentSummary, error) {
-	summary := &segmentSummary{positions: positions, totals: dailyTotals{}}
+	summary := &segmentSummary{positions: positions, totals: dailyTotals{}, ids: idHashes{}}
 	log, adoptedStart := e.log.CopyForScan(), e.state.Recovery.LogStart
 	return summary, e.runUnlocked(nil, func() error {
 		return scanLog(log, adoptedStart, positions, func(r *link.Record) error {
 			e.addToTotals(summary.totals, r)
+			summary.ids.addRecord(r)
 			summary.lastDay, summary.latestTime = max(summary.lastDay, r.Day), max(summary.latestTime, r.Time)
 			summary.latestActivity = max(summary.latestActivity, r.Time, r.ReceivedAt.Unix())
 			return nil
@@ -72,8 +74,10 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 		for day, totals := range oldest.totals {
 			e.state.Deleted.add(day, totals)
 		}
+		e.addDeletedIDs(oldest.ids)
 		e.state.Log.Start, e.state.DeletedThrough = end, max(e.state.DeletedThrough, oldest.latestTime)
 	}
+	e.pruneDeletedIDs()
 	if e.state.Log.Start > start {
 		e.ids.DeleteBefore(e.state.Log.Start)
 		e.state.LostRanges = slices.DeleteFunc(e.state.LostRanges, func(lost txlog.Range) bool {

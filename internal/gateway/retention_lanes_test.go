@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -111,5 +112,38 @@ func TestPromptRefundOfAnUnknownIDFlagsNothingInAReplay(t *testing.T) {
 			s.reportUntil(7*oneDay+8*time.Hour, s.a, s.b)
 			s.requireGaps("")
 		})
+	}
+}
+
+func TestLateRefundOfAnUnknownIDIsFlaggedOnlyWithoutTheDeletedIDs(t *testing.T) {
+	for name, refund := range listLateRefunds("unknown") {
+		for _, hasIDs := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, "/", hasIDs), func(t *testing.T) {
+				s := newStoreWithMissingLane(t)
+				if !hasIDs { // As after an upgrade or a rebuild.
+					s.engine.state.Lanes.Losses.DeletedIDs = deletedIDs{}
+				}
+				s.sendThrough(s.b, refund)
+				s.reportUntil(8*oneDay+8*time.Hour, s.a, s.b)
+				if s.isFlagged(0) == hasIDs {
+					t.Errorf("isFlagged(0)=%t; the gaps are %q", hasIDs, s.formatGaps())
+				}
+				if hashes := s.engine.state.Lanes.Losses.DeletedIDs.Hashes; len(hashes) > 0 {
+					t.Errorf("the ids of %d hours are kept, although no lane is late", len(hashes))
+				}
+			})
+		}
+	}
+}
+
+func TestDeletedIDsBeyondTheLimitFlagTheirDays(t *testing.T) {
+	s := newStoreWithMissingLane(t)
+	hashes := s.engine.state.Lanes.Losses.DeletedIDs.Hashes
+	hashes[testStart.Add(oneDay).Unix()/cell.SecondsPerHour] = make([]byte, maxDeletedIDBytes)
+	s.reportUntil(7*oneDay+16*time.Hour, s.a)
+	s.sendThrough(s.b, newVoid("refund", firstLaneSaleID, lateRefundTime))
+	s.reportUntil(8*oneDay+8*time.Hour, s.a, s.b)
+	if !s.isFlagged(0) {
+		t.Errorf("day 0 is exact without the refund; the gaps are %q", s.formatGaps())
 	}
 }

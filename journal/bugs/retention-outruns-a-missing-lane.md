@@ -6,5 +6,5 @@
 - **First fix, undone.** The deletion waited for the missing lane. That [kept raw data without bound](missing-lane-keeps-raw-data.md).
 - **Fix.** If a lane's new refund has no original, and its window at the confirmation has deleted transactions, the original's id is listed as rejected. Those deleted days are gaps until the original arrives or they are cleared, since their control totals do not count the refund. The refund itself is recorded as before, so its verdict is the same in a replay.
 - **Considered and rejected.** Rejecting the refund: net sales would lack it, and a resubmission would end the gaps. A mark without an entry: a sale that another late lane delivers next would not end it.
-- **Cost.** The figure of the sale's day stays without the refund, and is flagged. A late lane's return of an unknown receipt flags about as many days as the lane was late.
+- **Cost.** The figure of the sale's day stays without the refund, and is flagged. [Hashes of the deleted ids](late-lane-flags-deleted-days-for-an-unknown-receipt.md) keep the return of an unknown receipt from flagging.
 - **Tests.** `gateway.TestLateRefundOfADeletedSaleFlagsItsDay`, `gateway.TestLateRefundOfARetainedSaleFlagsNothing`, `gateway.TestPromptRefundOfAnUnknownIDFlagsNothingInAReplay`
