@@ -514,6 +514,7 @@ components:
               chain_id: {type: string}
               store_id: {type: string, description: Send nothing to a gateway of another chain or store than the first.}
               clock: {type: string, enum: [system, unverified, manual], description: Unverified until an aggregator or operator has agreed. Absent while the gateway's clock is unconfirmed.}
+              last_batch_time: {type: string, format: date-time, description: Only for a caller with the secret of the cursor.}
               last_claim_time: {type: string, format: date-time, description: Rounded up to an hour.}
               doubts: {type: string, description: "Save it, and send it with each later batch."}
               rejected:
