@@ -159,6 +159,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [No lost sale without a gap](decisions/gateway-coverage.md)
 - [Unverified days in answers](decisions/unverified-in-answers.md)
 - [Outboxes keep the gateway's doubts](decisions/doubts-in-outboxes.md)
+- [Outboxes keep the verdicts that depend on order](decisions/outboxes-keep-verdicts.md)
 - [Lanes prove only what they deliver](decisions/sources-outside-lanes.md)
 - [The catalog records lane edits](decisions/lane-edits-in-the-catalog.md)
 

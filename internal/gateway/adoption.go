@@ -200,6 +200,8 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 	})
 	current.CurrentDays = e.state.Lanes.Judged.Days.subtract(listFlaggedDays(a.base))
 	current.CurrentDays.removeAll(slices.Concat(adopted.gaps[:]...))
+	current.WholeDays = current.CurrentDays.subtract(inexactDays)
+	current.WholeDays.remove(openDay, cell.MaxDay)
 	inexactDays.addAll(slices.Concat(listFlaggedDays(a.base), adopted.gaps[wire.Gap_MISSING_LANE]))
 	for day := days.First; day <= days.Last; day++ {
 		if !e.isWholeDespiteQuarantine(day) {

@@ -89,6 +89,9 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		}
 		e.uncoverSignOff(lanes.Cursors[header.Lane], cursor, reading.getLatest())
 		changed := laneCursors{Cursors: map[string]lane.Cursor{header.Lane: cursor}, ReplayStart: lanes.ReplayStart}
+		if order, hasChanged := e.advanceLineOrder(member, reading); hasChanged {
+			changed.Orders = map[string]lineOrder{header.Lane: order}
+		}
 		lanes.addInherited(member.lane.doubts)
 		ownDoubts = e.appendOwnVerdicts(e.encodeOwnDoubts())
 		if exchange := (doubtExchange{header.Doubts, ownDoubts}); exchange != lanes.Exchanges[header.Lane] {
@@ -160,6 +163,7 @@ type laneCursors struct {
 	// ReplayStart is the first day of which a replay is recorded, and so the first that a cursor can cover.
 	ReplayStart cell.Day                 `json:"replay_start,omitzero"`
 	Exchanges   map[string]doubtExchange `json:"exchanges,omitempty"`
+	Orders      map[string]lineOrder     `json:"orders,omitempty"`
 }
 
 func (c *laneCursors) mergeCursors(changed laneCursors) {
@@ -169,6 +173,10 @@ func (c *laneCursors) mergeCursors(changed laneCursors) {
 	if c.Exchanges == nil {
 		c.Exchanges = map[string]doubtExchange{}
 	}
+	if c.Orders == nil {
+		c.Orders = map[string]lineOrder{}
+	}
+	maps.Copy(c.Orders, changed.Orders)
 	maps.Copy(c.Cursors, changed.Cursors)
 	maps.Copy(c.Exchanges, changed.Exchanges)
 	c.ReplayStart = changed.ReplayStart

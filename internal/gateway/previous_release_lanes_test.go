@@ -8,14 +8,10 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // A gateway of 0.5.0 leaves no trace of a resolved rejection, so the misdated line is added only to the outbox.
 func TestReplayWithoutArrivalTimesFlagsAMisdatedLine(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the sales are 8200 cents and day 3 is exact`) {
-		return
-	}
 	s := newSyncedLaneStore(t)
 	s.sendThrough(s.a, newSale("corrected", oneDay+10*time.Hour, 100))
 	s.reportUntil(5*oneDay, s.a, s.b)

@@ -29,6 +29,9 @@ type recovery struct {
 	SaleDays daySet `json:"sale_days,omitempty"`
 	// CurrentDays have lanes, and had no gap and no flag in the adopted version. They need not have ended.
 	CurrentDays daySet `json:"current_days,omitempty"`
+	// WholeDays are those of them that it had closed, with nothing withheld. See flagMisdatedDays for CheckedDays.
+	WholeDays   daySet `json:"whole_days,omitempty"`
+	CheckedDays daySet `json:"checked_days,omitempty"`
 	// UnreleasedSlots has, for some of SaleDays, a bit for each hour of which they hold no sale.
 	UnreleasedSlots map[cell.Day]uint64 `json:"unreleased_slots,omitempty"`
 	// UnmatchedSales counts the sales of the adopted hourly cells that the log lacks, on days with lanes.
@@ -163,6 +166,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 	}
 	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.catalog.CorrectionWindowDays)
 	e.applyCorrections(corrections)
+	e.flagMisdatedDays()
 	e.needsCheckpoint = e.needsCheckpoint || hasChanged
 	e.buffer.SetReplayedReserves(e.listReplayedReserves(isFinal))
 }
