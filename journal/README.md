@@ -61,6 +61,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [A cheaper storm: frames, a standby connection and sweeps](decisions/storm-cost.md)
 - [What set the dashboard p99 in a storm](decisions/storm-scheduling.md)
 - [Sending every store's version with every answer](decisions/version-list.md)
+- [Replicas share their expiry](decisions/replicas-share-expiry.md)
 - [An estimate comes from one batch](decisions/estimates-from-one-batch.md)
 - [The feed recovers by itself, and verifies its tables](decisions/feed-recovery.md)
 
