@@ -171,3 +171,43 @@ func TestNoProcessRecoversFromWitnessesThatAForcedEditHasRemoved(t *testing.T) {
 	w.isolateNodes(w.nodes[:2])
 	w.requireNoRecoveryFromImage(t, n, image)
 }
+
+// The image gets the messages of TestMemberRecoversAfterACleanStopBesideAnExcludedMember.
+func TestNoProcessRecoversFromRemovedWitnessesBesideAnExclusion(t *testing.T) {
+	w := newHealthyRegisterWorld(1, 5).requireInSyncMajority()
+	w.isHealed, w.isIntact = false, false // Links can be cut, and a record needs no vote.
+	n := w.nodes[2]
+	w.nodes[5].process = nil
+	w.isolateNodes(w.nodes[4:5])
+	w.runUntil(w.now + 2*maxOutage)
+	w.isolateNodes(w.nodes[:2])
+	w.runUntil(w.now + 2*maxOutage)
+	n.stopProcess()
+	image := n.registerDisk
+	w.runUntil(w.now + time.Second)
+
+	w.isolateNodes(w.nodes[:3])
+	n.startProcess()
+	w.forceMembers(w.nodes[:3])
+	w.isolateNodes(w.nodes[:2])
+	w.requireNoRecoveryFromImage(t, n, image)
+}
+
+// The image gets the messages of cases.TestCatalogIsConfirmedAfterACrashBesideHalfOfTheMembers.
+func TestNoProcessRecoversFromOneRemovedMemberOfFourAfterACrash(t *testing.T) {
+	w := newHealthyRegisterWorld(1, 4)
+	w.isHealed, w.isIntact = false, false // Links can be cut, and a record needs no vote.
+	n := w.nodes[2]
+	w.nodes[4].process = nil
+	w.isolateNodes(w.nodes[:2])
+	w.runUntil(w.now + 2*maxOutage)
+	image := n.registerDisk
+	w.isolateNodes(w.nodes[3:4])
+	w.runUntil(w.now + 2*maxOutage)
+	if !n.process.GetStatus().HasQuorum {
+		t.Error("three of four members have no quorum")
+	}
+	w.forceMembers(w.nodes[:3])
+	w.isolateNodes(w.nodes[:2])
+	w.requireNoRecoveryFromImage(t, n, image)
+}
