@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"errors"
+	"time"
 
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
@@ -37,11 +38,14 @@ func (e *engine) resolveID(id string, saved *pos.Transaction) error {
 // See checkVoid for the return that replaces a void with lines.
 func (e *engine) isCorrectedBy(entry *RejectedEntry, saved *pos.Transaction) (bool, error) {
 	// A replay brings an entry together with a later owner of its id, which an ordinary gateway gets after the eviction.
-	rejectedAt := entry.ConfirmedAt
+	// It also brings an earlier owner, which only the entry of a misdated line can stand for.
+	var distance time.Duration
 	if entry.isWaitingVoid() && e.hasLanes(entry.Day) {
-		rejectedAt = entry.Transaction.Time
+		distance = saved.Time.Sub(entry.Transaction.Time).Abs()
+	} else if !entry.ConfirmedAt.IsZero() {
+		distance = saved.Time.Sub(entry.ConfirmedAt)
 	}
-	if !rejectedAt.IsZero() && saved.Time.Sub(rejectedAt) > e.getWindow()+maxFutureTime {
+	if distance > e.getWindow()+maxFutureTime {
 		return false, nil
 	}
 	if !entry.OriginalBefore.IsZero() { // A later transaction reuses the id.

@@ -116,3 +116,36 @@ func TestWaitingVoidIsRetriedForEachOwnerOfItsOriginalID(t *testing.T) {
 	s.sendThrough(s.a)
 	s.requireRecordedNet(2500)
 }
+
+// newStoreWithWrappedIDs has 2,900 cents on day 0, with the ids "sale" and "void". It has no ack, so it deletes none.
+func newStoreWithWrappedIDs(t *testing.T, reuseTime time.Duration) *laneStore {
+	s := newLaneStore(t)
+	s.confirmInRelay(s.a, s.a, 0, append(newSales("first", 20, 0), newSale("sale", 0, 500), newSale("void", 0, 400))...)
+	s.reportUntil(time.Hour, s.a, s.b)
+	s.reportUntil(reuseTime, s.a, s.b)
+	return s
+}
+
+func TestEarlierOwnerOfItsIDResolvesNoWaitingVoid(t *testing.T) {
+	const reuseTime = 40 * oneDay
+	s := newStoreWithWrappedIDs(t, reuseTime)
+	s.confirmInRelay(s.b, s.b, reuseTime, newVoid("void", "sale", reuseTime))
+	s.sendThrough(s.b)
+	s.confirmInRelay(s.b, s.a, 0, newSale("void", 0, 400))
+	s.sendThrough(s.b)
+	s.confirmInRelay(s.a, s.a, reuseTime, newSale("sale", reuseTime, 700))
+	s.reportUntil(reuseTime+2*oneDay, s.a, s.b)
+	s.requireRecordedNet(2900)
+}
+
+func TestVoidOfAMovedReturnRevisesTheVoidOfItsSale(t *testing.T) {
+	const reuseTime = 40 * oneDay
+	s := newStoreWithWrappedIDs(t, reuseTime)
+	s.sendThrough(s.b, newReturn("return", "sale", reuseTime, 100))
+	s.confirmInRelay(s.a, s.a, reuseTime, newSale("sale", reuseTime, 700))
+	s.reportUntil(reuseTime+oneDay, s.a, s.b)
+	s.sendThrough(s.b, newVoid("void-of-sale", "sale", reuseTime+oneDay))
+	s.sendThrough(s.b, newVoid("void-of-return", "return", reuseTime+oneDay))
+	s.reportUntil(reuseTime+3*oneDay, s.a, s.b)
+	s.requireRecordedNet(2900)
+}

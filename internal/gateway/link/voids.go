@@ -146,7 +146,11 @@ func (l *Linker) UpdateLinks(ids []string, now time.Time) error {
 	for _, id := range slices.Compact(ids) {
 		err := l.visitParts(id, func(part *Record, voidTime int64) error {
 			if part.Kind == KindReturn {
-				saleIDs = append(saleIDs, part.OriginalID)
+				current, _, err := l.findCurrentReturn(part) // MoveReturns can have given it another sale.
+				if err != nil {
+					return err
+				}
+				saleIDs = append(saleIDs, part.OriginalID, current.OriginalID)
 				return l.updateReturnVoid(part, voidTime, now)
 			}
 			saleIDs = append(saleIDs, part.ID)
