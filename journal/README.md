@@ -164,6 +164,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Outboxes keep the verdicts that depend on order](decisions/outboxes-keep-verdicts.md)
 - [Lanes prove only what they deliver](decisions/sources-outside-lanes.md)
 - [The catalog records lane edits](decisions/lane-edits-in-the-catalog.md)
+- [Retention does not wait for a lane](decisions/retention-beside-late-lanes.md)
 
 ### Privacy
 
