@@ -142,6 +142,7 @@ type ResultReply = {
   has_unbounded_rows?: boolean;
   /** The rows that have an unverified store-day. The index row_count is the total. */
   unverified_rows?: number[];
+  incomplete_rows?: number[];
   row_count: number;
   dimensions: Record<string, (string | number | null)[]>;
   measures: Record<string, (number | null)[]>;

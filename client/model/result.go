@@ -32,6 +32,8 @@ type Result struct {
 	// UnverifiedRows lists, ascending, the rows that have an unverified store-day. The index RowCount is the total.
 	// Like HasUnboundedRows and AwaitsReturns, it does not reach the Go client.
 	UnverifiedRows []int
+	// IncompleteRows likewise lists the rows that have a store-day which has not arrived in full.
+	IncompleteRows []int
 	// AwaitsReturns is set if the result has a change of returns by sale date, and the range's returns are still arriving.
 	// It needs Query.CoverageDetails.
 	AwaitsReturns bool

@@ -96,7 +96,7 @@ func TestOpenDashboardPassesMidnight(t *testing.T) {
 	}
 	// An open day holds back its latest hour.
 	today.waitForText("#range-text", "Tue 5 Jan 2027")
-	today.waitForText("#total-sales", "Sales 24.00")
+	today.waitForText("#total-sales", "Sales ≈ 24.00")
 	yesterday.waitForText("#total-sales", "Sales 224.00")
 
 	advanceTime(6, 0)
@@ -110,7 +110,7 @@ func TestOpenDashboardPassesMidnight(t *testing.T) {
 	sellMilk(6, 7, 350)
 	sellMilk(6, 8, 400)
 	advanceTime(6, 9)
-	today.waitForText("#total-sales", "Sales 84.00")
+	today.waitForText("#total-sales", "Sales ≈ 84.00")
 	yesterday.waitForText("#coverage", "Complete")
 	yesterday.waitForText("#total-sales", "Sales 72.00")
 	yesterday.waitForText("#heat header", "Tue 5 Jan")

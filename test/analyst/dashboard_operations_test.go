@@ -195,7 +195,7 @@ func checkCentralRestore(p *page, cluster *localcluster.Cluster) {
 	p.waitForText("#series", "Unavailable", cause)
 
 	requireNoError(p.t, cluster.Gateways[1].Start())
-	p.waitForText("#total-sales", "Sales 112.00")
+	p.waitForText("#total-sales", "Sales ≈ 112.00")
 	p.waitForText("#coverage", "Partial", "1 store unavailable and left out: N1", cause)
 	p.click("#stores-link")
 	p.waitForText("[data-store=N1]", "Restored from a backup")

@@ -70,13 +70,14 @@ func TestDashboardWithUnevenStores(t *testing.T) {
 		{"unchecked stores", checkUncheckedStores}, {"stopped category", checkStoppedCategory},
 		{"exact export rows", checkExactExportRows}, {"series total", checkSeriesTotal}, {"new store", checkNewStore},
 		{"list names", checkListNames}, {"export order", checkExportOrder}, {"chosen members", checkChosenMembers},
+		{"incomplete rows", checkIncompleteRows},
 		{"silent aggregators", func(p *page) { checkSilentAggregators(p, cluster) }},
 	})
 }
 
 // checkEarlierPart uses stores without a reserve, so only the earlier day is cut.
 func checkEarlierPart(p *page) {
-	const part = "Sales 148.00 Part in both periods This period ≈ 148.00 A week earlier 148.00"
+	const part = "Sales ≈ 148.00 Part in both periods This period ≈ 148.00 A week earlier 148.00"
 	p.openPage("range=today&store=N2")
 	p.waitForText("#total-sales", part)
 	p.openPage("range=yesterday&store=S1")
@@ -85,6 +86,18 @@ func checkEarlierPart(p *page) {
 	p.waitForText("#comparison-note", "hours that a store has yet to send (see Mill Park)")
 	p.openPage("from=2027-01-18&store=N2")
 	p.waitForText("#total-sales", "Sales 296.00 A week earlier 296.00")
+}
+
+// checkIncompleteRows uses a day on which S1 stops, and a view that requests no bounds.
+func checkIncompleteRows(p *page) {
+	p.openPage("range=yesterday&compare=none&location_level=store")
+	p.waitForText("#total-sales", "Sales ≈ 1,332.00")
+	p.waitForText("#total-returns", "Returns ≈")
+	p.waitForText(selectRow("location", "S1")+" [data-column=value]", "≈ 148.00")
+	p.waitForText(selectRow("location", "N2")+" [data-column=value]", "296.00")
+	p.waitForCount(selectRow("location", "N2")+" [data-column=value] .sign", 0)
+	p.openPage("from=2027-01-18&compare=none&store=S1")
+	p.waitForText("#total-sales", "Sales 296.00")
 }
 
 func checkMenuText(p *page) {

@@ -38,8 +38,10 @@ function decodeResult(reply, query) {
   // The API bounds a share's dividend and divisor independently. In the total they are one figure.
   const totalEntries = Object.entries(reply.total).filter(([name]) => !/_share_bp_(low|high)$/.test(name));
   const total = refineRow(Object.fromEntries(totalEntries));
-  for (const index of reply.unverified_rows ?? []) removeBounds(rows[index]?.row ?? total, '');
-  if (reply.unverified_rows?.includes(rows.length)) {
+  // The page requests bounds only where folding matters, so these lists say which other figures have none.
+  const unboundedRows = [...(reply.unverified_rows ?? []), ...(reply.incomplete_rows ?? [])];
+  for (const index of unboundedRows) removeBounds(rows[index]?.row ?? total, '');
+  if (unboundedRows.includes(rows.length)) {
     for (const { row } of rows) removeBounds(row, '_share_bp');
   }
   // A table shows the return rate beside any measure, so no absence explains one whose returns are all withheld.

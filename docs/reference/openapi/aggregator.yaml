@@ -785,7 +785,7 @@ components:
     BatchResult:
       type: object
       description: >-
-        Either error, or every other property but has_unbounded_rows and unverified_rows.
+        Either error, or every other property but has_unbounded_rows, unverified_rows and incomplete_rows.
         Each column has row_count values.
       properties:
         error: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}}}
@@ -805,6 +805,10 @@ components:
           items: {type: integer}
           description: >-
             Present if the range has an unverified store-day. It lists the rows that have one; index row_count is the total.
+        incomplete_rows:
+          type: array
+          items: {type: integer}
+          description: Like unverified_rows, for a store-day that is open, withheld, unreceived, unavailable or in a gap.
         row_count: {type: integer}
         dimensions: {type: object, additionalProperties: {type: array, items: {nullable: true}}}
         measures:

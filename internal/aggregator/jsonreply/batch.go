@@ -48,13 +48,8 @@ func WriteBatch(writer io.Writer, batch *query.Batch, options BatchOptions) erro
 		if result.HasUnboundedRows {
 			buffer = append(buffer, `,"has_unbounded_rows":true`...)
 		}
-		if len(result.UnverifiedRows) > 0 {
-			buffer = append(buffer, `,"unverified_rows":[`...)
-			for _, rowIndex := range result.UnverifiedRows {
-				buffer = append(strconv.AppendInt(buffer, int64(rowIndex), 10), ',')
-			}
-			buffer = closeList(buffer, ']')
-		}
+		buffer = appendRowIndexes(buffer, stream, `,"unverified_rows":[`, result.UnverifiedRows)
+		buffer = appendRowIndexes(buffer, stream, `,"incomplete_rows":[`, result.IncompleteRows)
 		if options.IsPacked {
 			buffer = packed.appendColumns(buffer, result)
 		} else {
@@ -63,6 +58,18 @@ func WriteBatch(writer io.Writer, batch *query.Batch, options BatchOptions) erro
 		buffer = append(buffer, "},"...)
 	}
 	return stream.Close(append(closeList(buffer, ']'), "}\n"...))
+}
+
+// appendRowIndexes appends prefix, which opens a list, and indexes, unless there are none.
+func appendRowIndexes(buffer []byte, stream *textstream.Stream, prefix string, indexes []int) []byte {
+	if len(indexes) == 0 {
+		return buffer
+	}
+	buffer = append(buffer, prefix...)
+	for _, index := range indexes {
+		buffer = append(strconv.AppendInt(stream.FlushIfFull(buffer), int64(index), 10), ',')
+	}
+	return closeList(buffer, ']')
 }
 
 func appendStrings(buffer []byte, stream *textstream.Stream, texts []string) []byte {

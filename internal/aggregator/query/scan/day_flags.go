@@ -76,14 +76,14 @@ func (b bucketDays) listRanges(offset cell.Day) (ranges []cell.DayRange) {
 	return ranges
 }
 
-// listUnverifiedRows returns model.Result.UnverifiedRows.
-func (t *Table) listUnverifiedRows(rows []row, buckets []*timeBucket) (indexes []int) {
-	if !t.hasFlag(new(t.plan.getTotalKey()), layout.FlagUnverified, 0) {
+// listFlaggedRows returns the indexes of the rows that have a store-day with flag, and then len(rows) for the total.
+func (t *Table) listFlaggedRows(flag layout.DayFlag, rows []row, buckets []*timeBucket) (indexes []int) {
+	if !t.hasFlag(new(t.plan.getTotalKey()), flag, 0) {
 		return nil
 	}
 	for index, r := range rows {
 		key := rowKey{bucket: buckets[r.groups[axisTime]], storeGroup: int(r.groups[axisStore])}
-		if t.hasFlag(&key, layout.FlagUnverified, 0) {
+		if t.hasFlag(&key, flag, 0) {
 			indexes = append(indexes, index)
 		}
 	}

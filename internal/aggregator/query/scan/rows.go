@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -121,7 +122,9 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 		}
 	}
 	result := &model.Result{Directory: l.Directory, RowCount: len(rows), HasUnboundedRows: t.mayOmitUnboundedRows()}
-	result.UnverifiedRows, result.AwaitsReturns = t.listUnverifiedRows(rows, buckets), output.awaitsReturns
+	result.UnverifiedRows = t.listFlaggedRows(layout.FlagUnverified, rows, buckets)
+	result.IncompleteRows = t.listFlaggedRows(layout.FlagMissing, rows, buckets)
+	result.AwaitsReturns = output.awaitsReturns
 	values := make([]int64, len(output.columns)*len(rows))
 	list.total.computeColumns(values, output.columns, rows, false)
 	result.Measures = slices.Grow(result.Measures, len(output.columns))
