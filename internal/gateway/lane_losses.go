@@ -84,7 +84,8 @@ func (e *engine) listAwaitedCaveats() []caveatDays {
 	for _, span := range e.state.Lanes.Losses.Awaited {
 		days.add(e.getFirstDoubtfulDay(time.UnixMilli(span.Since).Unix()), e.getDay(time.UnixMilli(span.Through).Unix()))
 	}
-	if days.remove(0, e.getDay(e.builder.recordingSince)-1); len(days) == 0 {
+	days.remove(0, e.getDay(e.builder.recordingSince)-1)
+	if len(days) == 0 {
 		return nil
 	}
 	unverified := privacy.Caveat{Kind: wire.Caveat_UNVERIFIED, IsUnconditional: true}
