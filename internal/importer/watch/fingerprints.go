@@ -120,6 +120,16 @@ func (s *fingerprintStore) listByTime(instant time.Time) (entries []fingerprint)
 	return entries
 }
 
+// countByLane returns the number of fingerprints of lane on the UTC day.
+func (s *fingerprintStore) countByLane(lane uint32, day cell.Day) (count int) {
+	for _, entry := range s.loadDay(day).entries {
+		if entry.Lane == lane {
+			count++
+		}
+	}
+	return count
+}
+
 // putEntry adds entry, or replaces the one that has its id and content.
 func (s *fingerprintStore) putEntry(entry fingerprint) {
 	loaded := s.loadDay(cell.GetDay(entry.getTime()))

@@ -27,7 +27,8 @@ const (
 	maxBatchBytes = 256 << 10
 	// Two time zones differ by a multiple of zoneStep, up to maxZoneShift.
 	zoneStep, maxZoneShift = 15 * time.Minute, 19 * time.Hour
-	// mixedScheme is the scheme of a file whose receipts were saved under several.
+	// mixedScheme is the scheme of a file whose receipts were saved under several, and of the fingerprint of a receipt
+	// that is saved under another lane.
 	mixedScheme = math.MaxUint32
 )
 
@@ -127,10 +128,13 @@ func (w *Watcher) findRoundedCopy(r *importer.JournalReceipt, current fingerprin
 	return nil
 }
 
-// findDated returns the saved receipt with id, which has a date, or nil.
+// findDated returns the saved receipt with id, or nil if there is none or id has no date.
 func (w *Watcher) findDated(id string) *fingerprint {
 	key, idHash := receipt.ParseID(id), w.hashSecret([]byte(id))
-	day, _ := key.GetDay()
+	day, hasDay := key.GetDay()
+	if !hasDay {
+		return nil
+	}
 	for _, saved := range w.fingerprints.listByNumber(w.hashSecret([]byte(key.Number)), day.Time()) {
 		if saved.ID == idHash {
 			return &saved
@@ -153,12 +157,18 @@ func (w *Watcher) listUnvoidedHalves(r *importer.JournalReceipt) (halves []finge
 	return halves
 }
 
-// listRenamedOriginals returns the receipts that r may void or return, and that another scheme has given other ids.
+// listRenamedOriginals returns the receipts that r may void or return, and that are saved under other ids.
 func (w *Watcher) listRenamedOriginals(r *importer.JournalReceipt) (originals []fingerprint) {
-	if !w.state.HasOtherSchemes || r.Number == "" {
+	if r.Number == "" {
 		return nil
 	}
 	for _, id := range slices.Compact(slices.Clone(r.OriginalIDs)) {
+		if saved := w.findDated(id); saved != nil && saved.Scheme == mixedScheme {
+			originals = append(originals, *saved)
+		}
+		if !w.state.HasOtherSchemes {
+			continue
+		}
 		key, idHash := receipt.ParseID(id), w.hashSecret([]byte(id))
 		searched := period{r.Time.AddDate(0, 0, -w.Options.Catalog.CorrectionWindowDays), r.Time}
 		if day, hasDay := key.GetDay(); hasDay {
@@ -208,7 +218,7 @@ func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, cur
 	r.Lines = r.MarkLines()
 	for _, original := range w.listRenamedOriginals(&r) {
 		r.Lines = append(r.Lines, importer.EncodeGapLine(r.ID, "", original.getTime()))
-		problem = "it may void or return a receipt that an earlier mapping saved under another id"
+		problem = "it may void or return a receipt that is saved under another id"
 	}
 	for _, half := range w.listUnvoidedHalves(&r) {
 		r.Lines = append(r.Lines, importer.EncodeGapLine(r.ID, "", half.getTime()))
@@ -219,6 +229,9 @@ func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, cur
 
 // saveReceipts saves those of receipts that are whole and new. With isLegacy it only takes their fingerprints.
 func (w *Watcher) saveReceipts(file *watchedFile, receipts []importer.JournalReceipt, isLegacy bool) error {
+	if err := w.rejectRenamedReceipts(file, receipts); err != nil {
+		return err
+	}
 	var batch [][]byte
 	var entries []fingerprint
 	batchBytes := 0

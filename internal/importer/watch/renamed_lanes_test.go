@@ -1,0 +1,76 @@
+package watch
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+const linkedMappingText = "shopper_id: none\ntime_zone: UTC\nwrites_equal_rows: true\ncolumns: {lane: Lane, " +
+	"receipt: Receipt, time: Time, category: Category, quantity: Units, amount: Amount, type: Type, " +
+	"original_receipt: From, original_lane: FromLane, original_date: FromDate}\n"
+
+var linkedHeader = strings.TrimSpace(header) + ",Type,From,FromLane,FromDate\n"
+
+// formatLaneRows is formatRows for lane.
+func formatLaneRows(lane string, numbers ...int) (rows string) {
+	for _, number := range numbers {
+		rows += lane + formatRows(number)[1:]
+	}
+	return rows
+}
+
+func formatLinkedRows(rows string) string { return strings.ReplaceAll(rows, "\n", ",sale,,,\n") }
+
+func TestExportWithARenamedLaneSavesNoReceiptAgain(t *testing.T) {
+	for _, numbers := range [][2][]int{{{1}, {1}}, {{1, 2, 3}, {1, 2, 3}}, {{1, 2}, {1, 2, 3, 4, 5, 6, 7}}} {
+		for _, seconds := range []string{":07", ""} {
+			runFixture(t, func(f *fixture) {
+				f.appendText("export", header+formatRows(numbers[0]...))
+				f.startWatcher()
+				f.requireGaps(2 * dayEndMargin)
+				for range 2 {
+					f.writeText("export", header+strings.ReplaceAll(formatLaneRows("POS01", numbers[1]...), ":07,", seconds+","))
+					f.requireGaps(2*dayEndMargin, 0)
+				}
+				if len(f.saved) != len(numbers[1])+1 {
+					t.Errorf("saved %q, expected each of %d once, and one gap", f.saved, numbers[1])
+				}
+			})
+		}
+	}
+}
+
+func TestEqualReceiptOfAnotherLaneIsSaved(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendText("first", header+formatRows(1, 2, 3, 4))
+		f.appendText("live", header+formatLaneRows("3", 9))
+		f.startWatcher()
+		f.requireGaps(2 * idleTimeout)
+		f.saved = nil
+		f.appendText("second", header+formatLaneRows("2", 1, 5, 6))
+		f.requireSaved(idleTimeout, "2-20260113-1:100 2-20260113-5:100 2-20260113-6:100", true)
+		f.appendText("live", formatLaneRows("3", 4))
+		f.requireSaved(idleTimeout, "3-20260113-4:100", true)
+		f.appendText("both", header+formatRows(1, 2, 3, 4)+formatLaneRows("4", 2, 3))
+		f.requireSaved(idleTimeout, "4-20260113-2:100 4-20260113-3:100", true)
+	})
+}
+
+func TestReturnOfAReceiptOfARenamedLaneIsAGap(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.writeText(".mapping", linkedMappingText)
+		f.appendText("first", linkedHeader+formatLinkedRows(formatRows(1, 2)))
+		f.startWatcher()
+		f.requireGaps(2 * idleTimeout)
+		f.appendText("second", linkedHeader+formatLinkedRows(formatLaneRows("POS01", 1, 2)))
+		f.requireGaps(2*idleTimeout, 0)
+		f.saved, f.lines = nil, nil
+		f.clockLead.Store(int64(2 * oneDay))
+		f.appendText("second", "POS01,1,2026-01-15 15:00:07,milk,1,1.00,return,2,POS01,2026-01-13\n")
+		f.requireGaps(2*idleTimeout, 0)
+		if !slices.Contains(f.saved, "POS01-20260115-1:100") {
+			t.Errorf("saved %q, expected the return", f.saved)
+		}
+	})
+}
