@@ -19,6 +19,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/importer/dayreport"
+	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
@@ -26,10 +27,21 @@ const (
 	// maxReportCount bounds the reports of single rejections, since the gateway keeps a limited number. Past it, the
 	// rejections of a file share one id.
 	maxReportCount = 2000
-	// voidSuffix ends the id of the reports of a void without an original. Its last date is the void's own, and only
-	// that day's count shows that it is recorded.
-	voidSuffix = ":void"
+	// These end the id of the reports of a refund without an original. Its last date is the refund's own. That day's
+	// amounts show that a return is recorded, and only its count that a void is.
+	voidSuffix, returnSuffix = ":void", ":return"
 )
+
+// listRefundableDays returns the days that input of the days first to last would change, if it has a refund whose
+// original is unknown: those, and the correction window before them.
+func listRefundableDays(settings *mapping.Settings, first, last cell.Day) (days []cell.Day) {
+	for day := first - cell.Day(settings.Catalog.CorrectionWindowDays); day <= last; day++ {
+		if settings.IsValidDay(day) {
+			days = append(days, day)
+		}
+	}
+	return days
+}
 
 // hashDays returns, for each business day, a hash of the ids and times of all its entries.
 func (i *Import) hashDays() map[cell.Day]uint64 {
@@ -80,12 +92,19 @@ func (p *importPlan) buildRejectionReports(today cell.Day) reportSet {
 	for _, r := range p.allRejections {
 		merged := r
 		merged.ReportID = receipt.FormatReportID(xxh3.HashString(r.File + p.allRejections[0].ReportID))
-		days := listDays(&r)
-		for _, day := range p.listVoidableDays(&r, days) {
-			report := client.RejectedReceipt{ID: merged.ReportID + voidSuffix, Date: day.String(), IsVoid: true}
+		days, suffix := listDays(&r), returnSuffix
+		if r.IsOutsideTotals {
+			suffix = voidSuffix
+		}
+		var refundableDays []cell.Day
+		if r.LacksOriginal && len(days) > 0 {
+			refundableDays = listRefundableDays(p.Settings, slices.Min(days), slices.Max(days))
+		}
+		for _, day := range refundableDays {
+			report := client.RejectedReceipt{ID: merged.ReportID + suffix, Date: day.String(), IsVoid: true}
 			byFile[report] = r.FormatReportMessage()
 			if len(single) <= maxReportCount {
-				report.ID = r.ReportID + voidSuffix
+				report.ID = r.ReportID + suffix
 				single[report] = r.FormatReportMessage()
 			}
 		}
@@ -138,26 +157,28 @@ func (s *sender) resolveReports(ctx context.Context, plan *importPlan) error {
 		return err
 	}
 	// isListed has the ids of the reports. A remote caller gets none, so for it isListed has their dates.
-	isListed, sequences, voidDates := map[string]bool{}, []int64{}, map[string]string{}
+	isListed, sequences, refundDates := map[string]bool{}, []int64{}, map[string]string{}
 	for _, r := range rejected {
-		if strings.HasSuffix(r.ID, voidSuffix) {
-			voidDates[r.ID] = max(voidDates[r.ID], r.Day)
+		if strings.HasSuffix(r.ID, voidSuffix) || strings.HasSuffix(r.ID, returnSuffix) {
+			refundDates[r.ID] = max(refundDates[r.ID], r.Day)
 		}
 	}
 	for _, r := range rejected {
 		isListed[cmp.Or(r.ID, r.Day)] = true
-		date := cmp.Or(voidDates[r.ID], r.Day)
+		date := cmp.Or(refundDates[r.ID], r.Day)
 		day, _ := cell.ParseDay(date)
 		_, hasCount := plan.totals[day][dayreport.TransactionCount] // It counts the voids that the amounts can omit.
 		_, isVerified := slices.BinarySearch(s.report.VerifiedDays, date)
-		isCovered := hasCount || strings.HasPrefix(r.ID, receipt.ReportIDPrefix) && !r.IsMalformedVoid
+		isCovered := hasCount ||
+			strings.HasPrefix(r.ID, receipt.ReportIDPrefix) && (!r.IsMalformedVoid || strings.HasSuffix(r.ID, returnSuffix))
 		if isVerified && isCovered && !s.rejectedDates[date] {
 			sequences = append(sequences, r.Sequence)
 		}
 	}
 	var ids []string
 	addHash := func(day cell.Day, hash uint64) {
-		for _, id := range []string{receipt.FormatReportID(hash), receipt.FormatReportID(hash) + voidSuffix} {
+		for _, suffix := range []string{"", voidSuffix, returnSuffix} {
+			id := receipt.FormatReportID(hash) + suffix
 			if !s.reportedIDs[id] && (isListed[id] || s.isRemote && isListed[day.String()]) {
 				ids = append(ids, id)
 			}

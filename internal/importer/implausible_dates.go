@@ -103,19 +103,6 @@ func (i *Import) newNeighborLister(s *receipt.Source, today cell.Day) func(lines
 	}
 }
 
-// listVoidableDays returns the days of the receipts that r can void, if it lacks its original and is on one of ownDays.
-func (i *Import) listVoidableDays(r *receipt.RejectedRecord, ownDays []cell.Day) (days []cell.Day) {
-	if !r.LacksOriginal || len(ownDays) == 0 {
-		return nil
-	}
-	for day := slices.Min(ownDays) - cell.Day(i.Catalog.CorrectionWindowDays); day <= slices.Max(ownDays); day++ {
-		if i.IsValidDay(day) {
-			days = append(days, day)
-		}
-	}
-	return days
-}
-
 // newDayLister returns a function that lists the valid days that a rejection states and, if one of its times is
 // unusable, those of the records around it.
 func (i *Import) newDayLister(today cell.Day) func(*receipt.RejectedRecord) []cell.Day {

@@ -40,6 +40,8 @@ type JournalReceipt struct {
 	RejectionCode string
 	// IsUndated is set if it has no readable time. Time is then that of the read.
 	IsUndated bool
+	// RefundTime, unless it is zero, is the earliest time of a rejected one that can be a refund of any receipt.
+	RefundTime time.Time
 	// MayGrow is set if the till can still append rows of this receipt.
 	MayGrow bool
 	// LacksSeconds is set if no time of the file so far has seconds.
@@ -237,9 +239,11 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 	for _, r := range i.rejections {
 		added := JournalReceipt{ID: r.ID, Time: cmp.Or(r.Time, now), RejectionCode: r.Code, IsUndated: r.Time.IsZero()}
 		days := listDays(&r)
-		days = append(days, i.listVoidableDays(&r, days)...)
 		if r.Time.IsZero() && len(i.entries) == 0 { // A nightly export has the day before.
 			days = append(days, i.GetBusinessDay(now)-1)
+		}
+		if r.LacksOriginal && len(days) > 0 {
+			added.RefundTime = getDayStart(i.Settings, slices.Min(days))
 		}
 		cause := r.ReportID
 		if r.ID == "" || r.Time.IsZero() { // Its report id depends on its line in the window.

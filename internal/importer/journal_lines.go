@@ -34,8 +34,24 @@ func (r *JournalReceipt) MarkLines() [][]byte {
 // EncodeGapLine returns an invalid transaction, which makes a gateway list the day of instant as a gap, and that of
 // OriginalID unless it is empty. Unlike a report, it stays in an outbox, so the gap survives a failover.
 func EncodeGapLine(cause, originalID string, instant time.Time) []byte {
+	return encodeInvalidLine(cause, "", originalID, instant)
+}
+
+// RefundableSuffix ends the id of a line of EncodeRefundableLines.
+const RefundableSuffix = ":refundable"
+
+// EncodeRefundableLines returns a gap line for each day that refunds of unknown originals, from first to last, can
+// change. The control totals of a day end its gap.
+func EncodeRefundableLines(settings *mapping.Settings, cause string, first, last time.Time) (lines [][]byte) {
+	for _, day := range listRefundableDays(settings, settings.GetBusinessDay(first), settings.GetBusinessDay(last)) {
+		lines = append(lines, encodeInvalidLine(cause, RefundableSuffix, "", getDayStart(settings, day)))
+	}
+	return lines
+}
+
+func encodeInvalidLine(cause, idSuffix, originalID string, instant time.Time) []byte {
 	transaction := client.Transaction{
-		ID:   receipt.FormatReportID(xxh3.HashStringSeed(cause+originalID, uint64(instant.Unix()))),
+		ID:   receipt.FormatReportID(xxh3.HashStringSeed(cause+originalID, uint64(instant.Unix()))) + idSuffix,
 		Type: client.TypeSale, Time: instant.UTC(), Lines: []client.Line{{AmountCents: 1 << 62}},
 	}
 	if originalID != "" {

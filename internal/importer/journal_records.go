@@ -16,8 +16,8 @@ import (
 // maxMalformedRowCount bounds how often a CSV window is parsed again without a row that the reader cannot pass.
 const maxMalformedRowCount = 16
 
-// malformedLine replaces a line of CSV or JSON Lines. The readers reject it, with each receipt to which it can belong.
-var malformedLine = []byte("?\n")
+// malformedRow replaces a line of CSV. The reader rejects it, with each receipt to which it can belong.
+var malformedRow = []byte(receipt.MalformedMark + "\n")
 
 // journalRecord is a CSV row, a JSON line or a POSLog transaction.
 type journalRecord struct {
@@ -94,8 +94,10 @@ func parseJSONWindow(w *journalWindow, parse windowParser) (p *parsedWindow, err
 		line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff")))
 		// The reader refuses a JSON array and indented objects.
 		isRefused := index == 0 && w.startsFile() && (bytes.HasPrefix(line, []byte("[")) || string(line) == "{")
-		if len(line) >= receipt.MaxRecordBytes-len("\ufeff\r\n") || len(line) > 0 && !isRefused && !json.Valid(line) {
-			lines[index] = malformedLine
+		if len(line) >= receipt.MaxRecordBytes-len("\ufeff\r\n") {
+			lines[index] = []byte(receipt.MalformedMark + "{\n")
+		} else if len(line) > 0 && !isRefused && !json.Valid(line) {
+			lines[index] = slices.Concat([]byte(receipt.MalformedMark), line, []byte("\n"))
 		}
 	}
 	p.source, err = parse(bytes.Join(lines, nil))
@@ -121,7 +123,7 @@ func parseCSVWindow(w *journalWindow, state JournalState, parse windowParser) (p
 		if isCut && state == JournalIdle {
 			return parseCSVWindow(w, JournalGrowing, parse)
 		}
-		lines[malformed.Line-1], p.hasPartialRecord = malformedLine, p.hasPartialRecord || isCut
+		lines[malformed.Line-1], p.hasPartialRecord = malformedRow, p.hasPartialRecord || isCut
 	}
 	if err != nil {
 		return p, err
@@ -136,6 +138,15 @@ func parseCSVWindow(w *journalWindow, state JournalState, parse windowParser) (p
 			p.header = bytes.Clone(w.text[record.start:record.end])
 		}
 		p.records = append(p.records, record)
+	}
+	for index := range p.source.Rejections {
+		r := &p.source.Rejections[index]
+		if line := r.Lines[0]; bytes.Equal(lines[line-1], malformedRow) {
+			var row receipt.Entry
+			row.AddLink(csvfile.EstimateMalformedLink(p.source.Mapping, string(w.text[starts[line-1]:starts[line]]),
+				string(p.header)))
+			r.LacksOriginal = row.LacksOriginal
+		}
 	}
 	return p, nil
 }

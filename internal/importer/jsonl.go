@@ -25,7 +25,7 @@ func readJSONLines(s *receipt.Source) error {
 		if len(text) == 0 {
 			continue
 		}
-		isMalformed := s.IsJournal && bytes.Equal(text, bytes.TrimSpace(malformedLine))
+		isMalformed := s.IsJournal && bytes.HasPrefix(text, []byte(receipt.MalformedMark))
 		if texts == nil && (text[0] != '{' || len(text) == 1) && !isMalformed {
 			return fmt.Errorf("line %d is a comment or starts a JSON array or an indented object; "+
 				"expected one transaction per line", line)

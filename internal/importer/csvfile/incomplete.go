@@ -179,11 +179,7 @@ func (r *csvReader) rejectUnassignedRows() {
 			Time:      unassigned.time,
 			NetCents:  unassigned.amountCents,
 		}
-		if id := unassigned.link.OriginalID; id != "" {
-			row.OriginalIDs, row.CanBeVoid = []string{id}, unassigned.link.Kind == mapping.KindVoid
-		} else {
-			row.LacksOriginal = unassigned.link.Kind == mapping.KindVoid
-		}
+		row.AddLink(unassigned.link)
 		rejection := row.BuildRecord(receipt.CodeInvalid, unassigned.err.Error())
 		rejection.Date = unassigned.date
 		r.Rejections = append(r.Rejections, rejection)
@@ -205,6 +201,7 @@ type truncationCheck struct {
 type cutRow struct {
 	line, fieldCount, headerCount int
 	receipt                       *csvReceipt
+	link                          receipt.TillLine
 }
 
 func (c cutRow) buildError() error {
@@ -235,9 +232,9 @@ func (t *truncationCheck) getCutRow(line int) *cutRow {
 }
 
 // setReceipt names the receipt of the last row.
-func (t *truncationCheck) setReceipt(c *csvReceipt) {
+func (t *truncationCheck) setReceipt(c *csvReceipt, estimateLink func() receipt.TillLine) {
 	if row := t.getCutRow(t.lastLine); row != nil {
-		row.receipt = c
+		row.receipt, row.link = c, estimateLink()
 	}
 }
 
@@ -251,7 +248,7 @@ func (t *truncationCheck) areShortRowsUnusual() bool {
 func (t *truncationCheck) rejectCutRows() {
 	for _, row := range t.cutRows {
 		if row.receipt != nil && t.areShortRowsUnusual() {
-			row.receipt.Err = row.buildError()
+			row.receipt.Err, row.receipt.Lines = row.buildError(), append(row.receipt.Lines, row.link)
 		}
 	}
 }

@@ -34,12 +34,8 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 	r.rowCurrency = ""
 	line, err := r.parseLine()
 	if err != nil {
-		// The rejection reports the row's amount and original.
-		current.Lines = append(
-			current.Lines,
-			receipt.TillLine{Line: client.Line{AmountCents: r.estimateAmount()}},
-			r.estimateLink(),
-		)
+		// The rejection reports the row's amount.
+		current.Lines = append(current.Lines, receipt.TillLine{Line: client.Line{AmountCents: r.estimateAmount()}})
 		return err
 	}
 	r.export.addType(current, r.fields[mapping.ColumnType] != "", line.Kind)
@@ -104,30 +100,6 @@ func (r *csvReader) parseCancelled() (bool, error) {
 func (r *csvReader) estimateAmount() int64 {
 	_, amountCents, _ := r.parseQuantityAndAmount(mapping.KindDiscount) // Its quantity is read only for a unit price.
 	return amountCents
-}
-
-// estimateLink returns a line without an amount, with the original of a row that is not recorded. A row of an unknown
-// type can be a void of it. A void without one can be of any receipt, if the export links voids at all.
-func (r *csvReader) estimateLink() (link receipt.TillLine) {
-	link.OriginalID, _ = r.parseOriginalID()
-	parsed, err := r.parseType()
-	isVoid := parsed.Kind == mapping.KindVoid && r.names[mapping.ColumnOriginalReceipt] != ""
-	if isVoid || err != nil && link.OriginalID != "" {
-		link.Kind = mapping.KindVoid
-	}
-	return link
-}
-
-// estimateShiftedLink is estimateLink for a row whose fields may have shifted. It is a void if any field says so.
-func (r *csvReader) estimateShiftedLink() (link receipt.TillLine) {
-	isVoidType := func(field string) bool {
-		parsed, _ := mapping.NewRowType(r.Mapping.TranslateType(strings.TrimSpace(field)), "")
-		return parsed.Kind == mapping.KindVoid
-	}
-	if r.names[mapping.ColumnOriginalReceipt] != "" && slices.ContainsFunc(r.row, isVoidType) {
-		link.Kind = mapping.KindVoid
-	}
-	return link
 }
 
 func isSameShopper(a, b string) bool {

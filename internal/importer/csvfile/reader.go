@@ -248,8 +248,12 @@ func (r *csvReader) readLineItem() error {
 		return nil
 	}
 	current := r.export.addRow(r.table, identity)
-	r.truncation.setReceipt(current)
-	if err := cmp.Or(fillError, labelError, r.checkFirstRowType(current, statedType), r.addLine(current)); err != nil {
+	r.truncation.setReceipt(current, r.estimateShiftedLink)
+	typeError, lineError := r.checkFirstRowType(current, statedType), r.addLine(current)
+	if lineError != nil {
+		current.Lines = append(current.Lines, r.estimateLink())
+	}
+	if err := cmp.Or(fillError, labelError, typeError, lineError); err != nil {
 		current.SetError(fmt.Errorf("line %d: %w", r.line, err))
 	}
 	return nil

@@ -182,6 +182,9 @@ func normalizeChoice(key string, value *string, choices ...string) error {
 // TranslateType returns the value that Types gives the till's value, or else that value.
 func (m *Mapping) TranslateType(value string) string { return cmp.Or(m.FindType(value), value) }
 
+// HasLinkColumn reports whether a row of a CSV file can name a receipt that it voids or returns.
+func (m *Mapping) HasLinkColumn() bool { return m.Columns[ColumnKeys[ColumnOriginalReceipt]] != "" }
+
 // FindType returns the value that Types gives the till's value, or "".
 func (m *Mapping) FindType(value string) string {
 	for mapped, target := range m.Types {

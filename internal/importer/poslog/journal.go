@@ -6,12 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 // malformedElement stands for text that is not a whole transaction. Read rejects it if Source.IsJournal is set.
 var malformedElement = []byte("<Transaction>&</Transaction>")
+
+var linkPattern = regexp.MustCompile(`(?i)link|\x00`)
+
+// estimateLinks returns the links of a Transaction element that cannot be decoded. What is missing of a cut one can
+// have any, since an exchange starts like a sale.
+func estimateLinks(element []byte) []receipt.TillLine {
+	if bytes.Contains(element, malformedElement[len("<Transaction>"):]) || linkPattern.Match(element) {
+		return []receipt.TillLine{receipt.UnknownLink}
+	}
+	return nil
+}
 
 // JournalElement is a transaction of a journal, or the remains of one.
 type JournalElement struct {

@@ -198,8 +198,12 @@ func (c *posLogConverter) setOriginalID(line *receipt.TillLine, item *posLogItem
 func (c *posLogConverter) listLinkedLines() (lines []receipt.TillLine) {
 	addLink := func(kind mapping.LineKind, link *posLogLink, defaultDate string) {
 		if link != nil && c.isLocalLink(link) {
-			id, _ := c.buildLinkID(link, defaultDate)
-			lines = append(lines, receipt.TillLine{Kind: kind, OriginalID: id})
+			id, err := c.buildLinkID(link, defaultDate)
+			isUnreadable := err != nil && !errors.Is(err, errIncompleteKey)
+			if isUnreadable {
+				id = ""
+			}
+			lines = append(lines, receipt.TillLine{Kind: kind, OriginalID: id, HasUnreadableLink: isUnreadable})
 		}
 	}
 	t := c.transaction

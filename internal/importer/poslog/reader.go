@@ -137,7 +137,7 @@ func (r *posLogReader) addPending() error {
 		}
 		switch {
 		case p.err != nil && r.IsJournal:
-			receipts = append(receipts, &receipt.Receipt{FileLines: []int{p.line}, Err: p.err})
+			receipts = append(receipts, &receipt.Receipt{FileLines: []int{p.line}, Err: p.err, Lines: estimateLinks(p.text)})
 		case p.err != nil:
 			return fmt.Errorf("transaction at line %d: %w", p.line, p.err)
 		case p.storeIDs != nil && !r.MatchStore(p.storeIDs[max(slices.IndexFunc(p.storeIDs, r.IsOwnStore), 0)]):

@@ -36,9 +36,9 @@ type Entry struct {
 	Omissions         Omissions
 	// OriginalIDs holds the receipts that this one voids or returns.
 	OriginalIDs []string
-	// CanBeVoid is set if one of them is voided, or if the type of its row is unreadable.
+	// CanBeVoid is set if it voids a receipt, or if the type of its row is unreadable.
 	CanBeVoid bool
-	// LacksOriginal is set for a void whose original is unreadable.
+	// LacksOriginal is set if it can be a void or a return whose original is unreadable.
 	LacksOriginal bool
 	// Currency is the code that a JSON line names, or "".
 	Currency string
@@ -104,17 +104,13 @@ func ParseTransaction(encoded []byte) (pos.Transaction, error) {
 func (e *Entry) AddPart(encoded []byte) error {
 	transaction, err := ParseTransaction(encoded)
 	if !e.IsReceipt() {
-		link := struct {
-			OriginalID string `json:"original_id"`
-			Type       pos.Type
-		}{transaction.OriginalID, transaction.Type}
-		if err != nil {
-			_ = json.Unmarshal(encoded, &link) // Whatever is unreadable stays empty.
-		}
 		e.ID, e.Time, e.Currency = transaction.ID, transaction.Time, transaction.Currency
-		e.LacksOriginal = link.Type == pos.Void && link.OriginalID == ""
-		if link.OriginalID != "" {
-			e.OriginalIDs, e.CanBeVoid = []string{link.OriginalID}, link.Type != pos.Return
+		links := []TillLine{{OriginalID: transaction.OriginalID, Kind: TransactionKinds[string(transaction.Type)]}}
+		if err != nil {
+			links = estimateJSONLinks(bytes.TrimPrefix(encoded, []byte(MalformedMark)))
+		}
+		for _, link := range links {
+			e.AddLink(link)
 		}
 	}
 	if err != nil {
@@ -164,10 +160,7 @@ func (s *Source) AddReceipts(receipts []*Receipt, discountSign string) {
 		e := &Entry{ID: r.ID, Time: r.Time, plainTime: r.PlainTime, rowSpan: r.rowSpan, Source: s, FileLines: r.FileLines}
 		for _, line := range r.Lines {
 			e.NetCents += GetNetCents(line.Kind, line.AmountCents)
-			e.LacksOriginal = e.LacksOriginal || line.Kind == mapping.KindVoid && line.OriginalID == ""
-			if line.OriginalID != "" {
-				e.OriginalIDs, e.CanBeVoid = append(e.OriginalIDs, line.OriginalID), e.CanBeVoid || line.Kind == mapping.KindVoid
-			}
+			e.AddLink(line)
 		}
 		if r.Err != nil {
 			return e, r.Err

@@ -33,6 +33,8 @@ type TillLine struct {
 	OriginalID  string
 	Kind        mapping.LineKind
 	HasVoidFlag bool
+	// HasUnreadableLink marks a rejected line that can name an original, and has no OriginalID.
+	HasUnreadableLink bool
 	// LacksQuantity marks a row with an empty quantity, which only a coupon or discount may have.
 	LacksQuantity bool
 	// IsNegatedTwice marks a negative quantity at a negative price. Its amount is negative until ReverseCoupons.

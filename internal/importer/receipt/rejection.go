@@ -31,7 +31,7 @@ type RejectedRecord struct {
 	OriginalIDs []string
 	// IsOutsideTotals is set if its own day's totals need not show its effect on the days of its originals.
 	IsOutsideTotals bool
-	// LacksOriginal is set for a void whose original is unreadable, and so can be on any day of the correction window.
+	// LacksOriginal is set if it can be a refund whose original is unreadable, and so of any day of the correction window.
 	LacksOriginal bool
 	// RecordedDay is the business day of the recorded receipt in a conflict, or 0.
 	RecordedDay cell.Day
