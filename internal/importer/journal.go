@@ -40,8 +40,8 @@ type JournalReceipt struct {
 	RejectionCode string
 	// IsUndated is set if it has no readable time. Time is then that of the read.
 	IsUndated bool
-	// RefundTime, unless it is zero, is the earliest time of a rejected one that can be a refund of any receipt.
-	RefundTime time.Time
+	// RefundTimes has the starts of the first and last possible days of a rejected one that can refund any receipt.
+	RefundTimes []time.Time
 	// MayGrow is set if the till can still append rows of this receipt.
 	MayGrow bool
 	// LacksSeconds is set if no time of the file so far has seconds.
@@ -137,7 +137,7 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 	if err := i.checkChainCurrency(); err != nil {
 		return journal, err
 	}
-	i.rejectImplausibleDates(request.Now, true)
+	i.rejectImplausibleDates(request.Now, false) // A gateway keeps a future receipt, and flags its stated day.
 	journal.Receipts, journal.HasPartialRecord = i.listJournalReceipts(p, request.Now), p.hasPartialRecord || w.isCut
 	if p.mayGrow || p.source.Rows != nil && request.State == JournalIdle && !request.OpenSince.IsZero() {
 		markGrowingReceipts(journal.Receipts, request.IsLegacy)
@@ -243,7 +243,7 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 			days = append(days, i.GetBusinessDay(now)-1)
 		}
 		if r.LacksOriginal && len(days) > 0 {
-			added.RefundTime = getDayStart(i.Settings, slices.Min(days))
+			added.RefundTimes = []time.Time{getDayStart(i.Settings, slices.Min(days)), getDayStart(i.Settings, slices.Max(days))}
 		}
 		cause := r.ReportID
 		if r.ID == "" || r.Time.IsZero() { // Its report id depends on its line in the window.

@@ -87,7 +87,7 @@ func TestMalformedJournalRecordKeepsWhatIsReadableOfItsLink(t *testing.T) {
 		link, isRejected := "", false
 		for _, r := range journal.Receipts {
 			isRejected = isRejected || r.RejectionCode != ""
-			if !r.RefundTime.IsZero() {
+			if r.RefundTimes != nil {
 				link = unknown
 			} else if slices.ContainsFunc(r.Lines, func(line []byte) bool { return strings.Contains(string(line), `"T1"`) }) {
 				link = "T1"

@@ -25,6 +25,12 @@ type sourceStatus struct {
 // GetTime returns the store's time.
 func (r *Relay) GetTime() time.Time { return r.outbox.GetTime() }
 
+// IsClockChecked reports whether a gateway has confirmed the time of GetTime.
+func (r *Relay) IsClockChecked() bool {
+	isChecked, _ := r.outbox.GetClockState()
+	return isChecked
+}
+
 // SaveLines returns once lines and the staged annotations are on this disk. No till waits for it, so it does not wait
 // for the peer.
 func (r *Relay) SaveLines(lines [][]byte) error {

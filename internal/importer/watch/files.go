@@ -53,8 +53,9 @@ type listedFile struct {
 	// handle is nil for the files that have been idle longest, if there are too many.
 	handle    *os.File
 	isPresent bool
-	// isLinked is set if it has a name in any directory.
+	// isLinked is set if it has a name in any directory. path is where it was last seen, unless it is present.
 	isLinked bool
+	path     string
 	// idleSince is when a poll last saw another name, size or modification time.
 	idleSince time.Time
 	// overwritten has its status before each truncation or rewrite since the last takeListing.
@@ -78,13 +79,15 @@ type observation struct {
 	// StoreTime is zero before the first. The store's clock can be a simulated one.
 	StoreTime  time.Time `json:"store_time,omitzero"`
 	SystemTime time.Time `json:"system_time,omitzero"`
+	// IsTimeUnknown is set while the store's clock is unchecked. StoreTime then keeps its last value, if it has one.
+	IsTimeUnknown bool `json:"is_time_unknown,omitzero"`
 	// DirectoryModifiedAt changes whenever a name is added or removed.
 	DirectoryModifiedAt int64 `json:"directory_mtime,omitzero"`
 }
 
 type lister struct {
 	directory, pattern string
-	getTime            func() time.Time
+	sink               Sink
 	openLimit          int
 	// polled has an element after each poll.
 	polled chan struct{}
@@ -92,6 +95,9 @@ type lister struct {
 	mutex sync.Mutex
 	listing
 	hasPolled bool
+	// changeFoundAt is when the first poll found that the directory had changed, if its unchecked clock showed no
+	// downtime. It is zero once the clock is checked.
+	changeFoundAt time.Time
 }
 
 func getOpenLimit() int {
@@ -171,27 +177,10 @@ func getFileID(info, directory fs.FileInfo) fileID {
 	return id
 }
 
-// openFile fails with fs.ErrNotExist if another file than id has the name by now.
-func (l *lister) openFile(name string, id fileID) (*os.File, error) {
-	// Without O_NONBLOCK, a named pipe in the file's place would block the call.
-	handle, err := os.OpenFile(filepath.Join(l.directory, name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	info, err := handle.Stat()
-	if err == nil && getSystemStatus(info).Ino != id.Inode {
-		err = fs.ErrNotExist
-	}
-	if err != nil {
-		handle.Close()
-		return nil, err
-	}
-	return handle, nil
-}
-
 // pollDirectory needs the mutex.
 func (l *lister) pollDirectory() error {
-	now, current := time.Now(), observation{StoreTime: l.getTime()}
+	now, current := time.Now(), observation{IsTimeUnknown: !l.sink.IsClockChecked()}
+	current.StoreTime = l.sink.GetTime()
 	current.SystemTime = now.Round(0) // The monotonic clock stops while the machine is suspended.
 	directory, err := os.Stat(l.directory)
 	if err != nil {
@@ -210,7 +199,20 @@ func (l *lister) pollDirectory() error {
 		l.isInterrupted = true
 		if isLate && current.DirectoryModifiedAt != l.DirectoryModifiedAt {
 			l.unobservedTime = max(l.unobservedTime, interval)
+		} else if current.IsTimeUnknown && current.DirectoryModifiedAt != l.DirectoryModifiedAt {
+			l.changeFoundAt = now
 		}
+	}
+	if current.IsTimeUnknown {
+		current.StoreTime = cmp.Or(l.StoreTime, current.StoreTime)
+	} else if !l.changeFoundAt.IsZero() { // A machine without a hardware clock resumes at the time of its shutdown.
+		if downtime := current.StoreTime.Sub(l.StoreTime) - now.Sub(l.changeFoundAt); downtime > maxListingInterval {
+			l.unobservedTime = max(l.unobservedTime, downtime)
+		}
+		l.changeFoundAt = time.Time{}
+	}
+	if !l.hasPolled {
+		l.reopenMovedFiles(infos)
 	}
 	l.observation, l.listedAt, l.hasPolled = current, now, true
 	l.updateFiles(infos, now)
@@ -251,6 +253,7 @@ func (l *lister) updateFiles(infos map[fileID]fs.FileInfo, now time.Time) {
 		}
 		if info, err := file.handle.Stat(); err == nil {
 			file.applyInfo(file.Name, info, false, now)
+			file.path = getCurrentPath(file.handle)
 			openCount++
 		} else {
 			file.closeHandle()
@@ -266,9 +269,10 @@ func (l *lister) updateFiles(infos map[fileID]fs.FileInfo, now time.Time) {
 	for index, id := range ids {
 		file, info, staysOpen := l.files[id], infos[id], openCount+len(ids)-index <= l.openLimit
 		if file.handle == nil && (staysOpen || file.mayHaveChanged(info, now)) {
-			file.handle, _ = l.openFile(info.Name(), id) // The reader opens it again, and reports the error.
+			file.handle, _ = openInode(filepath.Join(l.directory, info.Name()), id) // The reader reports the error.
 		}
 		file.applyInfo(info.Name(), info, true, now)
+		file.path = ""
 		if !staysOpen {
 			file.closeHandle()
 		}

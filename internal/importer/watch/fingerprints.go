@@ -20,6 +20,8 @@ const (
 	fingerprintSuffix = ".receipts1"
 	// maxLoadedDayCount holds the days around a receipt's date under each date_order.
 	maxLoadedDayCount = 16
+	// repeatRetention keeps a day's fingerprints after a file has had one of its receipts, until a monthly export's next.
+	repeatRetention = 35 * 24 * time.Hour
 )
 
 // fingerprint describes a receipt by keyed hashes. Lane is 0 if it is unknown, and Scheme for a line that no mapping
@@ -59,16 +61,19 @@ type fingerprintStore struct {
 	days      map[cell.Day]*fingerprintDay
 	// unsynced has the days whose files were written since the last syncFiles.
 	unsynced map[cell.Day]bool
-	err      error
+	// repeatedAt has the times that the next syncFiles gives to the files of some days.
+	repeatedAt map[cell.Day]time.Time
+	err        error
 }
 
 // openFingerprints deletes the fingerprints if isNew is set, since the outbox may then lack their lines.
 func openFingerprints(directory string, isNew bool) (*fingerprintStore, error) {
 	s := &fingerprintStore{directory: directory, days: map[cell.Day]*fingerprintDay{}, unsynced: map[cell.Day]bool{}}
+	s.repeatedAt = map[cell.Day]time.Time{}
 	if err := os.MkdirAll(directory, 0o700); err != nil || !isNew {
 		return s, err
 	}
-	return s, errors.Join(s.deleteBefore(cell.MaxDay), syncPath(directory))
+	return s, errors.Join(s.deleteBefore(cell.MaxDay, time.Time{}), syncPath(directory))
 }
 
 func (s *fingerprintStore) getPath(day cell.Day) string {
@@ -142,6 +147,11 @@ func (s *fingerprintStore) putEntry(entry fingerprint) {
 	loaded.addEntry(entry)
 }
 
+// markRepeated keeps the fingerprints of the UTC day of instant for repeatRetention from now.
+func (s *fingerprintStore) markRepeated(instant, now time.Time) {
+	s.repeatedAt[cell.GetDay(instant.UTC())] = now
+}
+
 // writeFiles makes the changes outlast the process.
 func (s *fingerprintStore) writeFiles() (err error) {
 	for day, loaded := range s.days {
@@ -174,6 +184,10 @@ func (d *fingerprintDay) writeFile(path string) error {
 // syncFiles makes the changes outlast a power loss.
 func (s *fingerprintStore) syncFiles() error {
 	err := s.writeFiles()
+	for day, now := range s.repeatedAt {
+		_ = os.Chtimes(s.getPath(day), now, now) // Without it, a later repeat can make a gap.
+	}
+	clear(s.repeatedAt)
 	if len(s.unsynced) == 0 {
 		return err
 	}
@@ -192,12 +206,15 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// deleteBefore follows syncFiles.
-func (s *fingerprintStore) deleteBefore(first cell.Day) error {
+// deleteBefore follows syncFiles. It spares the days that were written or repeated within repeatRetention of now.
+func (s *fingerprintStore) deleteBefore(first cell.Day, now time.Time) error {
 	clear(s.days)
 	entries, err := os.ReadDir(s.directory)
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == fingerprintSuffix && entry.Name() < first.String() {
+		if filepath.Ext(entry.Name()) != fingerprintSuffix || entry.Name() >= first.String() {
+			continue
+		}
+		if info, infoError := entry.Info(); infoError != nil || now.Sub(info.ModTime()).Abs() > repeatRetention {
 			err = errors.Join(err, os.Remove(filepath.Join(s.directory, entry.Name())))
 		}
 	}

@@ -70,6 +70,10 @@ type history struct {
 	isObserved, hasReceipt, isRunning bool
 	fileCount                         int
 	steps                             []string
+	// heldName is the current name of a file that its till never reopens.
+	heldName string
+	// refundTimes has the times of the input that is unreadable or lost, and can be a refund.
+	refundTimes []time.Time
 }
 
 func (h *history) sleep(duration time.Duration) {
@@ -83,7 +87,7 @@ func (h *history) appendRecord() {
 	lane := h.random.IntN(len(h.openRecords))
 	if len(h.openRecords[lane]) == 0 {
 		h.clockLead.Add(int64(time.Second))
-		sold := historyReceipt{lane + 1, len(h.receipts) + 1, h.GetTime(), 1 + h.random.IntN(3), 100 + h.random.IntN(3)}
+		sold := historyReceipt{lane + 1, len(h.receipts) + 1, h.getTrueTime(), 1 + h.random.IntN(3), 100 + h.random.IntN(3)}
 		h.receipts, h.openRecords[lane] = append(h.receipts, sold), sold.formatRecords(h.format)
 	}
 	record, length := h.openRecords[lane][0], len(h.openRecords[lane][0])
@@ -158,10 +162,67 @@ func (h *history) truncateSpareJournal() {
 		return
 	}
 	h.sleep(timestampResolution + pollInterval)
-	sold := historyReceipt{3, len(h.receipts) + 1, h.GetTime(), 1, 100}
+	sold := historyReceipt{3, len(h.receipts) + 1, h.getTrueTime(), 1, 100}
 	h.receipts = append(h.receipts, sold)
 	h.appendText("spare.csv", h.prolog+sold.formatRecords(h.format)[0])
 	h.writeText("spare.csv", "")
+	h.refundTimes = append(h.refundTimes, sold.time)
+}
+
+// sellReceipt returns the record of a new receipt of lane.
+func (h *history) sellReceipt(lane int) string {
+	h.clockLead.Add(int64(time.Second))
+	sold := historyReceipt{lane, len(h.receipts) + 1, h.getTrueTime(), 1, 100}
+	h.receipts = append(h.receipts, sold)
+	return sold.formatRecords(h.format)[0]
+}
+
+// appendToHeldFile also moves that file out of the pattern, once a running watcher has saved its record.
+func (h *history) appendToHeldFile() {
+	text := h.sellReceipt(4)
+	if h.heldName == "" {
+		h.heldName, text = "held", h.prolog+text
+	}
+	h.appendText(h.heldName, h.encodeText(h.csvEncoding, text))
+	h.sleep(2 * rotationDelay)
+	if h.heldName == "held" && h.isRunning && !h.hasCrashed() {
+		h.heldName = ".moved"
+		h.moveFile("held", h.getPath(h.heldName))
+		h.sleep(2 * rotationDelay)
+	}
+}
+
+// exportUnderAnotherLane writes two exports, of which the second repeats receipts of the first.
+func (h *history) exportUnderAnotherLane() {
+	if h.format == "csv" {
+		rows := h.sellReceipt(5) + h.sellReceipt(5) + h.sellReceipt(5)
+		h.writeText(h.createName(), header+rows+h.sellReceipt(5))
+		h.sleep(2 * pollInterval)
+		h.writeText(h.createName(), strings.ReplaceAll(header+rows, "\n5,", "\nPOS5,"))
+	}
+}
+
+// formatOldExport returns the receipts from firstNumber on of an export that precedes the correction window.
+func (h *history) formatOldExport(firstNumber int) string {
+	text := h.prolog
+	for number := firstNumber; number <= 3; number++ {
+		text += historyReceipt{6, 1000 + number, saleTime.AddDate(0, 0, -number), 1, 100}.formatRecords(h.format)[0]
+	}
+	return h.encodeText(h.csvEncoding, text)
+}
+
+func (h *history) writeMalformedRefund() {
+	text := map[string]string{"jsonl": `{"id":"0","type":"return","orig` + "\n", "poslog": "<Transaction>&<TransactionLink/></Transaction>"}
+	if text[h.format] != "" {
+		h.writeText(h.createName(), h.prolog+text[h.format]+h.sellReceipt(7))
+		h.refundTimes = append(h.refundTimes, h.getTrueTime())
+	}
+}
+
+func (h *history) rebootUnderWrongClock() {
+	h.stopRelay(true)
+	h.startUnderWrongClock(time.Duration(h.random.IntN(201)-100) * oneDay)
+	h.isRunning = true
 }
 
 // hasReadHeader reports whether the till may leave out the next header.
@@ -210,6 +271,8 @@ func (h *history) runStep() {
 		{"idle", 4, func() { h.sleep(time.Duration(7+h.random.IntN(8)) * time.Second) }},
 		{"night", 1, func() { h.endReceipts(); h.clockLead.Add(int64(24 * time.Hour)) }},
 		{"rotate", 3, h.rotateJournal},
+		{"append to held file", 1, h.appendToHeldFile},
+		{"repeat old export", 1, func() { h.writeText(h.createName(), h.formatOldExport(2)) }},
 		{"rewrite", 1, func() {
 			if h.hasReceipt || h.hasFaults { // Without a receipt, it equals a write and a truncation.
 				h.writeText("journal", h.readText("journal"))
@@ -237,9 +300,12 @@ func (h *history) runStep() {
 			step{"crash in a commit", 1, func() { h.scheduleCrash(1 + h.random.IntN(3)) }},
 			step{"tear", 1, func() { h.remainder = "" }},
 			step{"truncate spare", 1, h.truncateSpareJournal},
+			step{"export under another lane", 1, h.exportUnderAnotherLane},
+			step{"malformed refund", 1, h.writeMalformedRefund},
+			step{"wrong clock", 1, h.rebootUnderWrongClock},
 			step{"gateway hangs", 1, func() { h.setCatalogFault(5*time.Second, nil) }},
 			step{"no catalog", 1, func() { h.setCatalogFault(0, errors.New("no gateway has replied")) }},
-			step{"gateway replies", 3, func() { h.setCatalogFault(0, nil) }})
+			step{"gateway replies", 3, func() { h.setCatalogFault(0, nil); h.correctClock() }})
 	}
 	var choices []step
 	for _, choice := range steps {
@@ -284,6 +350,16 @@ func (f *fixture) getDay(instant time.Time) cell.Day {
 	return day
 }
 
+func (f *fixture) listRefundGaps() map[cell.Day]bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isGap := map[cell.Day]bool{}
+	for _, instant := range f.refundGapTimes {
+		isGap[f.getDay(instant)] = true
+	}
+	return isGap
+}
+
 // checkReceipts requires that no receipt counts twice, and that each counts whole unless its day is a gap. Without
 // faults, no day may be a gap.
 func (h *history) checkReceipts() error {
@@ -300,7 +376,21 @@ func (h *history) checkReceipts() error {
 				sold.number, sold.time.UTC(), sold.sumCents(), saved, isFlagged)
 		}
 	}
-	if h.pending != nil || h.GetTime().Sub(h.through) > 2*pollInterval {
+	for unixTime := range centsByTime {
+		if unixTime < saleTime.Unix() && !h.hasFaults {
+			return fmt.Errorf("the receipt of %s precedes the correction window, and is saved", time.Unix(unixTime, 0).UTC())
+		}
+	}
+	isRefundGap := h.listRefundGaps()
+	for _, instant := range h.refundTimes {
+		if day := h.getDay(instant) - cell.Day(h.catalog.CorrectionWindowDays); h.format != "csv" && !isRefundGap[day] {
+			return fmt.Errorf("a lost refund of %s can change %s, which is no gap", instant.UTC(), day)
+		}
+	}
+	if len(isRefundGap) > 0 && (!h.hasFaults || h.format == "csv") {
+		return fmt.Errorf("no refund with an original is lost, and %d days are gaps", len(isRefundGap))
+	}
+	if h.pending != nil || h.getTrueTime().Sub(h.through) > 2*pollInterval {
 		return fmt.Errorf("the claim ends at %s, with the pending days %v", h.through, h.pending)
 	}
 	return nil
@@ -316,6 +406,8 @@ func runHistory(f *fixture, seed uint64, profile string) {
 	h.prolog = map[string]string{"csv": header, "poslog": "<?xml version=\"1.0\"?>\n<POSLog>\n"}[h.format]
 	h.idleTimeout, h.stepBytes = 0, []int64{0, 1500}[h.random.IntN(2)]
 	h.appendText("spare.csv", "")
+	h.clockLead.Store(int64(50 * oneDay))
+	h.appendText("old", h.formatOldExport(1))
 	h.restartJournal(h.prolog)
 	h.startRelay()
 	for range 150 {
@@ -324,8 +416,12 @@ func runHistory(f *fixture, seed uint64, profile string) {
 	h.endReceipts()
 	h.scheduleCrash(0)
 	h.setCatalogFault(0, nil)
+	h.correctClock()
 	h.startRelay()
 	h.sleep(3 * rotationDelay)
+	if h.heldName == ".moved" {
+		h.moveFile(h.heldName, h.getPath("held"))
+	}
 	entries, err := os.ReadDir(h.directory)
 	h.requireSuccess(err)
 	for _, entry := range entries[1:] { // A rename ends each file but the mapping.

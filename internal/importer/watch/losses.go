@@ -146,7 +146,7 @@ func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool
 	file.fileRecord = fileRecord{
 		Status: file.Status, Position: file.Position.Truncate(), Unread: file.Unread, ListedAt: file.ListedAt,
 		WrittenAt: file.WrittenAt, Mapping: w.mappingHash, IsAppended: file.IsAppended, IsRotated: file.IsRotated,
-		IsJournal: file.IsJournal, Suspected: file.Suspected,
+		IsJournal: file.IsJournal, Suspected: file.Suspected, Path: file.Path, IsWrittenOutside: file.IsWrittenOutside,
 	}
 	if status.Name != file.Status.Name && file.listed.isPresent { // The inode can have been reused.
 		file.Position, file.IsAppended, file.IsRotated = importer.JournalPosition{}, false, false
@@ -293,16 +293,36 @@ func (w *Watcher) encodeGaps(p period, cause string) (lines [][]byte) {
 	return lines
 }
 
+// encodeRefundGaps returns the lines that make a gap of each day that refunds of p can change, if their originals are
+// unknown. Each gap has its own id, since control totals can have ended an earlier one of that day.
+func (w *Watcher) encodeRefundGaps(p period) [][]byte {
+	if p.isEmpty() {
+		return nil
+	}
+	days := w.roundToDays(p)
+	return importer.EncodeRefundableLines(w.settings, w.state.SystemTime.String(), days.First, days.Last)
+}
+
+// mayHaveLinks is false for a directory of CSV files whose refunds name no original, and so change only their own day.
+func (w *Watcher) mayHaveLinks() bool {
+	return w.state.HasLinkedFormat || len(w.settings.Mapping.Columns) == 0 || w.settings.Mapping.HasLinkColumn()
+}
+
+// reportGap follows the loss of unread content of p.
 func (w *Watcher) reportGap(p period, reason string) error {
 	if p.isEmpty() {
 		return nil
 	}
 	// Each gap has its own id, since control totals can have ended an earlier one of that day.
 	lines, days := w.encodeGaps(p, fmt.Sprint(reason, w.state.SystemTime)), w.roundToDays(p)
+	dayCount := len(lines)
+	if w.mayHaveLinks() {
+		lines = append(lines, w.encodeRefundGaps(p)...)
+	}
 	if err := w.sink.SaveLines(lines); err != nil {
 		return err
 	}
-	w.Logger.Warn("a watched file makes days a gap",
-		"first_day_start", days.First, "day_count", len(lines), "error", reason)
+	w.Logger.Warn("a watched file makes days a gap", "first_day_start", days.First, "day_count", dayCount,
+		"includes_correction_window", len(lines) > dayCount, "error", reason)
 	return nil
 }

@@ -281,3 +281,46 @@ func TestOnlyASupersededFileMayBeRemovedWhileTheRelayIsDown(t *testing.T) {
 		})
 	}
 }
+
+func TestLostContentFlagsTheDaysThatItsRefundsCanChange(t *testing.T) {
+	for _, c := range []struct {
+		mapping, text string
+		hasLinks      bool
+	}{
+		{mappingText, formatLines(1), true},
+		{linkedMappingText, linkedHeader + formatLinkedRows(formatRows(1)), true},
+		{mappingText, header + formatRows(1), false},
+	} {
+		runFixture(t, func(f *fixture) {
+			f.writeText(".mapping", c.mapping)
+			f.clockLead.Store(int64(25 * oneDay))
+			f.appendText("journal", c.text)
+			f.startWatcher()
+			f.requireGaps(2 * idleTimeout)
+			f.stop()
+			f.writeText("journal", "")
+			f.startWatcher()
+			f.requireGaps(3*rotationDelay, 24, 25)
+			first, isGap := f.getDay(saleTime)+24-cell.Day(f.catalog.CorrectionWindowDays), f.listRefundGaps()
+			if isGap[first] != c.hasLinks || isGap[first-1] {
+				t.Errorf("the loss of %q flags %v, expected the days from %s: %t", c.text, isGap, first, c.hasLinks)
+			}
+		})
+	}
+}
+
+func TestMalformedRefundsOfOneReadShareTheirWindow(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.startWatcher()
+		f.appendText("journal", formatLines(1)+`{"id":"2","type":"sale","ti`+"\n"+formatLines(3))
+		f.requireGaps(2*pollInterval, 0)
+		if len(f.refundGapTimes) > 0 {
+			t.Errorf("a malformed sale flags %v, expected no earlier day", f.refundGapTimes)
+		}
+		f.appendText("journal", strings.Repeat(`{"id":"4","type":"void","ti`+"\n", 5)+formatLines(5))
+		f.requireGaps(2*pollInterval, 0)
+		if count, expected := len(f.refundGapTimes), int(f.getDay(saleTime)-*f.catalog.Stores[0].Opened)+1; count != expected {
+			t.Errorf("the malformed voids give %d gap lines, expected %d", count, expected)
+		}
+	})
+}

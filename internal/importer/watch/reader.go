@@ -8,12 +8,14 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/storesum/storesum/internal/importer"
 	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 const (
@@ -37,7 +39,7 @@ func (w *Watcher) withHandle(file *watchedFile, use func(*os.File) error) error 
 	if file.listed.handle != nil {
 		return use(file.listed.handle)
 	}
-	handle, err := w.lister.openFile(file.Status.Name, file.id)
+	handle, err := openInode(filepath.Join(w.Directory, file.Status.Name), file.id)
 	if err != nil {
 		return err
 	}
@@ -226,7 +228,11 @@ func (w *Watcher) omitHistory(file *watchedFile, journal *importer.Journal) (omi
 	}
 	journal.Receipts = slices.DeleteFunc(journal.Receipts, func(r importer.JournalReceipt) bool {
 		isOmitted := (file.InitialEnd < 0 || r.Offset < file.InitialEnd) && isTooOld(r)
-		if isOmitted {
+		if isOmitted { // A later export can repeat it at another offset.
+			entry := w.buildFingerprint(&r)
+			entry.IsSaved = true
+			w.fingerprints.putEntry(entry)
+			w.fingerprints.markRepeated(r.Time, w.state.StoreTime)
 			omitted = append(omitted, r)
 		}
 		return isOmitted
@@ -275,7 +281,8 @@ func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal, omit
 			continue
 		}
 		instant := r.Time
-		if r.RejectionCode != "" && instant.Sub(w.state.StoreTime).Abs() > mapping.DaysPerYear*24*time.Hour {
+		if lead := instant.Sub(w.state.StoreTime); lead > receipt.MaxFutureTime ||
+			r.RejectionCode != "" && -lead > mapping.DaysPerYear*24*time.Hour {
 			instant = w.state.StoreTime // The till's clock is wrong.
 		}
 		times = times.include(instant)
@@ -299,4 +306,5 @@ func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal, omit
 		file.Unreadable = file.Unreadable.join(file.Unread).join(times)
 	}
 	file.Position, file.problem = journal.Next, nil
+	w.state.HasLinkedFormat = w.state.HasLinkedFormat || journal.Next.Format != "" && journal.Next.Format != "csv"
 }

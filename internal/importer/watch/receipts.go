@@ -206,6 +206,7 @@ func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, cur
 	}
 	switch {
 	case isSaved:
+		w.fingerprints.markRepeated(r.Time, w.state.StoreTime)
 		return nil, current, ""
 	case similar != nil:
 		return r.Lines, current, "it may repeat a saved receipt under another id, or as a cancelled one"
@@ -227,14 +228,57 @@ func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, cur
 	return r.Lines, current, problem
 }
 
+// encodeUnknownDays returns the gap lines of the days that r can change without naming them. refundDays has the days
+// whose refunds earlier receipts of this read have covered.
+func (w *Watcher) encodeUnknownDays(
+	file *watchedFile, r *importer.JournalReceipt, cause string, refundDays *period,
+) (lines [][]byte) {
+	var times period
+	if r.IsUndated { // It is of some time at which the file had bytes that were not read.
+		times = file.Unreadable.join(file.Unread)
+		lines = w.encodeGaps(times, cause)
+	}
+	if days := w.roundToDays(refundDays.join(times).include(r.RefundTimes...)); r.RefundTimes != nil && days != *refundDays {
+		lines, *refundDays = append(lines, w.encodeRefundGaps(days)...), days
+	}
+	return lines
+}
+
+// reportMisdatedReceipts makes a gap of the days on which the new ones of receipts can have been written, if a gateway
+// will reject one for its date. The gateway only knows the day of the arrival.
+func (w *Watcher) reportMisdatedReceipts(file *watchedFile, receipts []importer.JournalReceipt) error {
+	times := file.Unread
+	if times.isEmpty() {
+		return nil
+	} else if file.Position.End == 0 && !file.IsAppended {
+		times = times.include(times.First.Add(-exportLag))
+	}
+	first, last := times.Last.AddDate(0, 0, -w.Options.Catalog.CorrectionWindowDays), times.Last.Add(receipt.MaxFutureTime)
+	index := slices.IndexFunc(receipts, func(r importer.JournalReceipt) bool {
+		return (r.Time.Before(first) || r.Time.After(last)) && len(r.Lines) > 0 && !w.isSaved(&r) &&
+			w.markers[newReceiptMarker(&r).Key] == nil // An earlier read has had it as a pending one.
+	})
+	if days := w.roundToDays(times); index < 0 || days.First.Equal(days.Last) {
+		return nil
+	}
+	w.Logger.Warn("a receipt makes the days before its arrival a gap", "file", file.Status.Name,
+		"line", receipts[index].FileLine, "error", "its time is in the future, or before the correction window")
+	return w.sink.SaveLines(w.encodeGaps(times, fmt.Sprint("misdated", w.state.SystemTime)))
+}
+
 // saveReceipts saves those of receipts that are whole and new. With isLegacy it only takes their fingerprints.
 func (w *Watcher) saveReceipts(file *watchedFile, receipts []importer.JournalReceipt, isLegacy bool) error {
 	if err := w.rejectRenamedReceipts(file, receipts); err != nil {
 		return err
 	}
+	if !isLegacy {
+		if err := w.reportMisdatedReceipts(file, receipts); err != nil {
+			return err
+		}
+	}
 	var batch [][]byte
 	var entries []fingerprint
-	batchBytes := 0
+	batchBytes, refundDays := 0, period{}
 	for index, r := range receipts {
 		lines, entry, problem := [][]byte(nil), fingerprint{}, ""
 		if !r.MayGrow {
@@ -250,8 +294,8 @@ func (w *Watcher) saveReceipts(file *watchedFile, receipts []importer.JournalRec
 		if problem != "" && !isLegacy {
 			w.Logger.Warn("a receipt makes its day a gap", "file", file.Status.Name, "line", r.FileLine, "error", problem)
 		}
-		if len(lines) > 0 && r.IsUndated { // It is of some time at which the file had bytes that were not read.
-			lines = append(lines, w.encodeGaps(file.Unreadable.join(file.Unread), fmt.Sprint(entry.Content))...)
+		if len(lines) > 0 {
+			lines = append(lines, w.encodeUnknownDays(file, &r, fmt.Sprint(entry.Content), &refundDays)...)
 		}
 		if len(lines) > 0 {
 			w.fingerprints.putEntry(entry)

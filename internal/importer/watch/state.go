@@ -62,6 +62,8 @@ type directoryState struct {
 	// Scheme is that of the last start. HasOtherSchemes is set once there has been another.
 	Scheme          uint32 `json:"scheme"`
 	HasOtherSchemes bool   `json:"has_other_schemes,omitzero"`
+	// HasLinkedFormat is set once a file has been in a format whose refunds name their originals under any mapping.
+	HasLinkedFormat bool `json:"has_linked_format,omitzero"`
 }
 
 // fileRecord is what the watcher knows of one file.
@@ -96,6 +98,11 @@ type fileRecord struct {
 	// keeps the times of the losses that it would have had as a journal.
 	IsJournal bool   `json:"is_journal,omitzero"`
 	Suspected period `json:"suspected,omitzero"`
+	// Path is the last one of a file that has left the pattern or the directory. IsArchived is set while that file is
+	// finished and stays open, and IsWrittenOutside once it has grown in that state.
+	Path             string `json:"path,omitzero"`
+	IsArchived       bool   `json:"is_archived,omitzero"`
+	IsWrittenOutside bool   `json:"is_written_outside,omitzero"`
 	// HasGap is set if a corrected mapping may save more of the file, and HasReadError if a corrected catalog may too.
 	HasGap       bool `json:"has_gap,omitzero"`
 	HasReadError bool `json:"has_read_error,omitzero"`
@@ -120,10 +127,9 @@ type watchedFile struct {
 	isInterrupted bool
 	// isNew is set until the first read of its content, and hasMore if the last read has left a remainder.
 	isNew, hasMore bool
-	// isArchived is set while a finished file outside the directory stays open. It has no annotation, since a restart
-	// cannot find it.
-	isArchived bool
-	problem    error
+	// lacksAnnotation is set for the archived files beyond maxArchivedCount.
+	lacksAnnotation bool
+	problem         error
 	// The annotation lacks a change if isChanged is set, or one that can wait if isDeferred is.
 	isChanged, isDeferred bool
 }
@@ -144,7 +150,8 @@ func (w *Watcher) loadState() (isNew bool) {
 		file := &watchedFile{}
 		if _, err := fmt.Sscanf(name, recordPrefix+"%d:%d", &file.id.Device, &file.id.Inode); err == nil &&
 			json.Unmarshal(value, &file.fileRecord) == nil {
-			file.listed = listedFile{fileStatus: file.Status, isPresent: true, idleSince: time.Now()}
+			file.listed = listedFile{fileStatus: file.Status, isPresent: file.Path == "", path: file.Path}
+			file.listed.idleSince = time.Now()
 			file.readStatus, w.files[file.id], w.lister.files[file.id] = file.Status, file, file.listed
 		} else if strings.HasPrefix(name, legacyPrefix) {
 			w.legacyAnnotations[name] = value
@@ -180,7 +187,7 @@ func (w *Watcher) saveState(isFinal bool) error {
 		w.state.SystemTime.Sub(w.savedState.SystemTime).Abs() >= saveInterval ||
 		w.state.StoreTime.Sub(w.savedState.StoreTime).Abs() >= saveInterval
 	for _, file := range w.files {
-		if !file.isArchived && (file.isChanged || file.isDeferred && isDue) {
+		if !file.lacksAnnotation && (file.isChanged || file.isDeferred && isDue) {
 			stageValue(file.getAnnotationName(), file.fileRecord)
 			file.isChanged, file.isDeferred = false, false
 		}

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -30,6 +31,8 @@ import (
 type Sink interface {
 	// GetTime returns the store's time.
 	GetTime() time.Time
+	// IsClockChecked reports whether a gateway has confirmed that time. Until then it can be wrong by years.
+	IsClockChecked() bool
 	// SaveLines returns once lines and the staged annotations are durable.
 	SaveLines(lines [][]byte) error
 	// SetSourceStatus limits the lane's claims to through, and retracts those of pending. problem may be nil.
@@ -67,6 +70,8 @@ type Watcher struct {
 	fingerprints *fingerprintStore
 	mappingHash  uint64
 	scheme       uint32
+	// settings has the catalog and the mapping of the current reads.
+	settings *mapping.Settings
 
 	// state is that of the last listing, and savedState that of the annotation.
 	state, savedState directoryState
@@ -101,7 +106,7 @@ func New(config Config, sink Sink) (w *Watcher, err error) {
 		Config: config, sink: sink, mappingHash: xxh3.Hash(encodedMapping), scheme: hashScheme(config.Options.Mapping),
 		files: map[fileID]*watchedFile{}, legacyAnnotations: map[string][]byte{}, obsoleteAnnotations: map[string]bool{},
 		lister: &lister{
-			directory: config.Directory, pattern: config.Pattern, getTime: sink.GetTime, openLimit: getOpenLimit(),
+			directory: config.Directory, pattern: config.Pattern, sink: sink, openLimit: getOpenLimit(),
 			polled: make(chan struct{}, 1), listing: listing{files: map[fileID]listedFile{}},
 		},
 	}
@@ -158,8 +163,11 @@ func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore 
 	if err != nil {
 		return false, err
 	}
+	if current.IsTimeUnknown {
+		return false, errors.New("no gateway has confirmed the relay's clock")
+	}
 	w.Options.Catalog = catalog
-	if _, err := mapping.NewSettings(catalog, w.Options.Mapping); err != nil {
+	if w.settings, err = mapping.NewSettings(catalog, w.Options.Mapping); err != nil {
 		return false, err
 	}
 	hasMore, err = w.advanceFiles(ctx)
@@ -169,13 +177,17 @@ func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore 
 	err = cmp.Or(err, w.saveState(false))
 	if today := cell.GetDay(w.state.StoreTime.UTC()); err == nil && today != w.prunedDay {
 		// This is the default retention of the outbox.
-		w.prunedDay, err = today, w.fingerprints.deleteBefore(today-cell.Day(3*catalog.CorrectionWindowDays+8))
+		w.prunedDay, err = today, w.fingerprints.deleteBefore(today-cell.Day(3*catalog.CorrectionWindowDays+8),
+			w.state.StoreTime)
 	}
 	return hasMore && err == nil, err
 }
 
 // applyListing brings the records up to current, and accounts for the content that has gone since the last.
 func (w *Watcher) applyListing(current listing) {
+	if w.state.IsTimeUnknown && !current.IsTimeUnknown {
+		w.endUnknownTime(current.StoreTime)
+	}
 	lastSeenAt, latestWrittenAt := w.state.SystemTime, time.Time{}
 	w.previousListingTime, w.state.observation, w.listedAt = w.state.StoreTime, current.observation, current.listedAt
 	w.markers = markerIndex{}
@@ -192,7 +204,8 @@ func (w *Watcher) applyListing(current listing) {
 			w.addFile(id, listed, !wasNameInUse[listed.Name])
 		}
 		file := w.files[id]
-		hasOtherNames = hasOtherNames || file.Status.Name != listed.Name || file.listed.isPresent != listed.isPresent
+		hasOtherNames = hasOtherNames || file.Status.Name != listed.Name ||
+			file.listed.isPresent != listed.isPresent || file.Path != listed.path
 		if file.WrittenAt.After(latestWrittenAt) {
 			latestWrittenAt = file.WrittenAt
 		}
@@ -204,7 +217,8 @@ func (w *Watcher) applyListing(current listing) {
 			residence := max(current.SystemTime.Sub(file.ListedAt), pollInterval)
 			w.state.MinResidence = min(cmp.Or(w.state.MinResidence, residence), residence)
 		}
-		if !listed.isPresent && listed.handle == nil && file.isSuperseded(lastSeenAt, latestWrittenAt) {
+		if !listed.isPresent && listed.handle == nil &&
+			(file.isSuperseded(lastSeenAt, latestWrittenAt) || file.isAbandoned(current.files)) {
 			w.lister.releaseFile(id, listed.fileStatus)
 			w.forgetFile(file)
 			continue
@@ -218,6 +232,26 @@ func (w *Watcher) applyListing(current listing) {
 	}
 	clear(w.legacyAnnotations)
 	w.checkUnobservedTime(current.unobservedTime, hasOtherNames)
+}
+
+// endUnknownTime extends the periods that listings of an unknown time have ended to now, the first known one.
+func (w *Watcher) endUnknownTime(now time.Time) {
+	assumed := w.state.StoreTime
+	extendPeriod := func(p *period) bool {
+		if p.isEmpty() || p.Last.Before(assumed) {
+			return false
+		}
+		*p = period{p.include(now).First, now.UTC()}
+		return true
+	}
+	for index := range w.losses {
+		extendPeriod(&w.losses[index].period)
+	}
+	for _, file := range w.files {
+		file.isChanged = extendPeriod(&file.Unread) || file.isChanged
+		file.isChanged = extendPeriod(&file.Suspected) || file.isChanged
+	}
+	w.state.StoreTime = period{}.include(assumed, now).First
 }
 
 func (w *Watcher) addFile(id fileID, listed listedFile, hasNewName bool) {
@@ -243,6 +277,7 @@ func (w *Watcher) applyStatus(file *watchedFile, listedFiles map[fileID]listedFi
 		file.idleTime = w.state.SystemTime.Sub(file.WrittenAt)
 	}
 	file.Status, file.listed, file.IsRotated = listed.fileStatus, listed, file.IsRotated || hasMoved
+	file.Path, file.isChanged = listed.path, file.isChanged || file.Path != listed.path
 	if previous == file.Status && !isGone && listed.overwritten == nil {
 		return
 	}
@@ -256,8 +291,9 @@ func (w *Watcher) applyStatus(file *watchedFile, listedFiles map[fileID]listedFi
 			file.headerlessWriteAt = file.WrittenAt
 		}
 	}
-	if file.isArchived {
-		file.isArchived, file.isChanged = false, true
+	if file.IsArchived {
+		file.IsWrittenOutside = file.IsWrittenOutside || !hasContent(file.Status)
+		file.IsArchived, file.lacksAnnotation, file.isChanged = false, false, true
 		delete(w.obsoleteAnnotations, file.getAnnotationName())
 	}
 	file.Unread, file.isDeferred = file.Unread.include(w.previousListingTime, w.state.StoreTime), true
@@ -322,13 +358,17 @@ func (w *Watcher) advanceFiles(ctx context.Context) (hasMore bool, err error) {
 		// A till that has the file open goes on writing to it, wherever it is moved.
 		mayGrow := !isContinued && file.listed.isLinked && w.getIdleTime(file) < gapDelay &&
 			absentCount <= w.lister.openLimit/descriptorRatio
-		if isDone && mayGrow && !file.isArchived {
-			file.isArchived, w.obsoleteAnnotations[file.getAnnotationName()] = true, true
+		if isDone && mayGrow && !file.IsArchived {
+			file.IsArchived, file.isChanged = true, true
 		} else if isDone && !mayGrow && w.lister.releaseFile(file.id, file.Status) {
 			w.forgetFile(file)
 			absentCount--
 		}
 		hasMore = hasMore || file.hasMore && !time.Now().Before(file.nextReadAt)
+	}
+	archived := slices.DeleteFunc(files, func(file *watchedFile) bool { return !file.IsArchived || file.lacksAnnotation })
+	for _, file := range archived[:max(len(archived)-maxArchivedCount, 0)] {
+		file.lacksAnnotation, w.obsoleteAnnotations[file.getAnnotationName()] = true, true
 	}
 	return hasMore, nil
 }

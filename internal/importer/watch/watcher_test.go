@@ -47,7 +47,8 @@ type fixture struct {
 	*testing.T
 	directory, stateDirectory string
 	stop                      func()
-	clockLead                 atomic.Int64
+	clockLead, clockError     atomic.Int64
+	isClockUnchecked          atomic.Bool
 	readThrough               atomic.Pointer[time.Time]
 	idleTimeout               time.Duration
 	stepBytes                 int64
@@ -60,9 +61,11 @@ type fixture struct {
 	annotations, durableAnnotations map[string][]byte
 	lines                           [][]byte
 	saved                           []string // NUMBER:CENTS, or "gap".
-	through                         time.Time
-	pending                         []lane.Span
-	catalog                         *chain.Catalog
+	// refundGapTimes has the gap lines of the days that an unknown refund can change, which lines and saved omit.
+	refundGapTimes []time.Time
+	through        time.Time
+	pending        []lane.Span
+	catalog        *chain.Catalog
 	// catalogDelay precedes each reply with the catalog, or catalogError.
 	catalogDelay time.Duration
 	catalogError error
@@ -90,7 +93,26 @@ func (f *fixture) setCatalogFault(delay time.Duration, err error) {
 	f.catalogDelay, f.catalogError = delay, err
 }
 
-func (f *fixture) GetTime() time.Time                { return time.Now().Add(time.Duration(f.clockLead.Load())) }
+func (f *fixture) GetTime() time.Time {
+	return f.getTrueTime().Add(time.Duration(f.clockError.Load()))
+}
+
+func (f *fixture) getTrueTime() time.Time { return time.Now().Add(time.Duration(f.clockLead.Load())) }
+
+func (f *fixture) IsClockChecked() bool { return !f.isClockUnchecked.Load() }
+
+// startUnderWrongClock leaves the clock unchecked until correctClock.
+func (f *fixture) startUnderWrongClock(clockError time.Duration) {
+	f.isClockUnchecked.Store(true)
+	f.clockError.Store(int64(clockError))
+	f.startWatcher()
+}
+
+func (f *fixture) correctClock() {
+	f.clockError.Store(0)
+	f.isClockUnchecked.Store(false)
+}
+
 func (f *fixture) GetAnnotations() map[string][]byte { return maps.Clone(f.annotations) }
 
 func (f *fixture) StageAnnotation(name string, value []byte) {
@@ -119,6 +141,10 @@ func (f *fixture) SaveLines(lines [][]byte) error {
 	for _, line := range lines {
 		description, cents := "gap", int64(0)
 		transaction, _ := pos.Parse(line) // An invalid one has no item.
+		if strings.HasSuffix(transaction.ID, importer.RefundableSuffix) {
+			f.refundGapTimes = append(f.refundGapTimes, transaction.Time)
+			continue
+		}
 		for _, item := range transaction.Items {
 			cents += item.AmountCents
 			description = fmt.Sprint(strings.TrimPrefix(transaction.ID, "1-20260113-"), ":", cents)
