@@ -60,6 +60,18 @@ func TestClockThatResumesAtItsShutdownHidesNoDowntime(t *testing.T) {
 	})
 }
 
+func TestNewJournalUnderAResumedClockMakesNoGap(t *testing.T) {
+	runWatcher(t, func(f *fixture) {
+		f.stop()
+		f.clockLead.Store(int64(2 * oneDay))
+		f.appendText("next", header+formatRows(9))
+		f.stampTimes(".")
+		f.startUnderWrongClock(-2 * oneDay)
+		f.correctClock()
+		f.requireGaps(3 * rotationDelay)
+	})
+}
+
 // The gateway can share the wrong clock. It keeps such a receipt, and flags its stated day.
 func TestFutureReceiptIsLeftToTheGateway(t *testing.T) {
 	runFixture(t, func(f *fixture) {

@@ -83,6 +83,8 @@ type Watcher struct {
 	formerContents                []formerContent
 	legacyAnnotations             map[string][]byte
 	obsoleteAnnotations           map[string]bool
+	// hadOtherNames is set if a listing of an unknown time has had other names. A later one shows the downtime.
+	hadOtherNames bool
 	// savedListingAt is when the last listing was made whose processing met no error.
 	savedListingAt time.Time
 	status         atomic.Pointer[status]
@@ -231,6 +233,8 @@ func (w *Watcher) applyListing(current listing) {
 		w.obsoleteAnnotations[name] = true
 	}
 	clear(w.legacyAnnotations)
+	hasOtherNames = hasOtherNames || w.hadOtherNames
+	w.hadOtherNames = hasOtherNames && current.IsTimeUnknown
 	w.checkUnobservedTime(current.unobservedTime, hasOtherNames)
 }
 
