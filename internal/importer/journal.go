@@ -177,6 +177,7 @@ func parseWindow(
 			text = append([]byte("\ufeff"), text...)
 		}
 		s.File, s.IsJournal, s.HasOwnStore = bytes.NewReader(text), true, position.HasOwnStore || w.hasMore
+		s.HasOtherStore = position.HasOtherStore
 		return s, s.ReadContent(func(s *receipt.Source) error { return readExport(s, position.Format) })
 	}
 	inherits := false
@@ -196,7 +197,7 @@ func parseWindow(
 	if position.Format == "csv" && !inherits && w.startsFile() && len(p.records) > 0 {
 		position.InheritedHeader, position.HeaderLine = nil, p.records[0].Line
 	}
-	position.Header = p.header
+	position.Header, position.HasOtherStore = p.header, position.HasOtherStore || p.source.HasOtherStore
 	for _, isOwn := range p.source.StoreMatches {
 		position.HasOwnStore = position.HasOwnStore || isOwn
 	}

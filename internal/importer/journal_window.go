@@ -58,6 +58,7 @@ type JournalPosition struct {
 	InheritedHeader []byte `json:"inherited_header,omitzero"`
 	HasSeconds      bool   `json:"has_seconds,omitzero"`
 	HasOwnStore     bool   `json:"has_own_store,omitzero"`
+	HasOtherStore   bool   `json:"has_other_store,omitzero"`
 }
 
 // Rewind returns the position from which to read the same content again.

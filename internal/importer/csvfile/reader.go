@@ -228,6 +228,11 @@ func (r *csvReader) readLineItem() error {
 		}
 	}
 	namesStore := r.names[mapping.ColumnStore] != "" && (store != "" || isEmptyMapped) && !isErrorValue(store)
+	if namesStore && widthError == nil {
+		if err := r.CheckStoreChange(store, r.fields[mapping.ColumnLane], r.fields[mapping.ColumnReceipt]); err != nil {
+			return err
+		}
+	}
 	if namesStore && widthError == nil && !r.MatchStore(store) {
 		r.Skipped.AddOmission(receipt.ReasonOtherStore, r.estimateAmount())
 		r.noteOtherStore(store)

@@ -41,11 +41,12 @@ type posLogReader struct {
 
 // pendingTransaction is one <Transaction> element. The fields after line are set once it is decoded.
 type pendingTransaction struct {
-	text       []byte
-	line       int
-	storeIDs   []string
-	skipReason string
-	currencies []string
+	lane, number string
+	text         []byte
+	line         int
+	storeIDs     []string
+	skipReason   string
+	currencies   []string
 	// estimatedCents is the amount that the report gives if the transaction is not recorded.
 	estimatedCents int64
 	// linkedLines replaces the lines of a rejected transaction, beside that amount.
@@ -135,12 +136,21 @@ func (r *posLogReader) addPending() error {
 		if p.storeIDs == nil && isEmptyMapped {
 			p.storeIDs = []string{""}
 		}
+		store := ""
+		if p.storeIDs != nil {
+			store = p.storeIDs[max(slices.IndexFunc(p.storeIDs, r.IsOwnStore), 0)]
+		}
+		if r.IsJournal && p.storeIDs != nil && p.err == nil {
+			if err := r.CheckStoreChange(store, p.lane, p.number); err != nil {
+				return fmt.Errorf("transaction at line %d: %w", p.line, err)
+			}
+		}
 		switch {
 		case p.err != nil && r.IsJournal:
 			receipts = append(receipts, &receipt.Receipt{FileLines: []int{p.line}, Err: p.err, Lines: estimateLinks(p.text)})
 		case p.err != nil:
 			return fmt.Errorf("transaction at line %d: %w", p.line, p.err)
-		case p.storeIDs != nil && !r.MatchStore(p.storeIDs[max(slices.IndexFunc(p.storeIDs, r.IsOwnStore), 0)]):
+		case p.storeIDs != nil && !r.MatchStore(store):
 			r.Skipped.AddOmission(receipt.ReasonOtherStore, p.estimatedCents)
 		case p.receipts == nil:
 			r.Skipped.AddOmission(p.skipReason, p.estimatedCents)
@@ -210,6 +220,7 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 	transaction.normalizeLinks(r.Mapping, r.DecimalCount)
 	transaction.collectUnreadLines()
 	p.storeIDs, p.skipReason = transaction.listStoreIDs(), transaction.findSkipReason(r.Mapping)
+	p.lane, p.number = strings.TrimSpace(transaction.WorkstationID), strings.TrimSpace(transaction.SequenceNumber)
 	var containerError error
 	if p.skipReason == reasonControl {
 		containerError = filter.checkContainers(r.Mapping)

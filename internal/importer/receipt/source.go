@@ -32,6 +32,9 @@ type Source struct {
 	HasOwnStore  bool
 	OtherStore   string
 	StoreMatches map[string]bool
+	// HasOtherStore is set for a journal that has had a record of another store, in this read or an earlier one.
+	HasOtherStore bool
+	series        storeSeries
 	// DateOrder is the order in which the file's numeric dates were read, or "" if it has none.
 	DateOrder string
 	// Currencies holds the currency marks of the file's receipts, and whether each can be the import's currency.

@@ -5,6 +5,7 @@ package watch
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -111,4 +112,38 @@ func TestVoidedTransactionIsSavedWithItsVoidFromALaterRead(t *testing.T) {
 		f.requireSaved(0, "1:100 gap", true) // The fixture describes a void, which has no item, as a gap.
 		f.requireGaps(idleTimeout)
 	})
+}
+
+func TestJournalThatContinuesUnderAnotherStoreValueWaitsForTheMapping(t *testing.T) {
+	formatRecords := map[string]func(store string, number int) string{
+		"Store," + header: func(store string, number int) string { return store + "," + formatRows(number) },
+		"": func(store string, number int) string {
+			return strings.Replace(formatPOSLog(number, number, "Finished", ""), "<Work",
+				"<RetailStoreID>"+store+"</RetailStoreID><Work", 1)
+		},
+	}
+	for prolog, formatRecord := range formatRecords {
+		for nextNumber, isChanged := range map[int]bool{13: true, 1: false} {
+			runFixture(t, func(f *fixture) {
+				f.startWatcher()
+				storeMapping := strings.Replace(mappingText, "lane: Lane", "store: Store, lane: Lane", 1) +
+					"stores: {Main: " + f.catalog.Stores[0].ID
+				f.restartWithMapping(storeMapping + "}\n")
+				f.appendText("journal", prolog)
+				for number := 1; number <= 12; number++ {
+					f.appendText("journal", formatRecord("Main", number))
+				}
+				f.requireGaps(2 * idleTimeout)
+				f.saved = nil
+				for number := nextNumber; number < nextNumber+5; number++ {
+					f.appendText("journal", formatRecord("Centre", number))
+				}
+				f.requireSaved(2*idleTimeout, "", !isChanged)
+				if isChanged {
+					f.restartWithMapping(storeMapping + ", Centre: " + f.catalog.Stores[0].ID + "}\n")
+					f.requireSaved(2*idleTimeout, "13:100 14:100 15:100 16:100 17:100", true)
+				}
+			})
+		}
+	}
 }
