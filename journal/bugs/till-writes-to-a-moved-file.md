@@ -6,6 +6,6 @@
 
 **Cause.** The handle was closed once the moved file had been idle for 5 s.
 
-**Fix.** It stays open until it has been idle for a day or is deleted, within a share of the open files. A restart loses it.
+**Fix.** It stays open until it has been idle for a day or is deleted, within a share of the open files. A restart [opens it again](restart-forgets-a-moved-journal.md).
 
 **Tests.** `watch.TestTillMayGoOnWritingToAFileThatIsMovedAway`.

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func (f *fixture) openJournal() *os.File {
@@ -84,6 +86,26 @@ func TestArchivedFilesHaveABoundedNumberOfAnnotations(t *testing.T) {
 		f.stop()
 		if count := len(f.durableAnnotations); count != maxArchivedCount+1 {
 			t.Errorf("there are %d annotations, expected %d and that of the directory", count, maxArchivedCount)
+		}
+	})
+}
+
+func TestWriteToAFileThatLeftTheDirectoryMeanwhileIsSavedOrAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `saved nothing after the write`) {
+		return
+	}
+	runFixture(t, func(f *fixture) {
+		handle := f.openJournal()
+		f.stop()
+		f.archiveFile("journal")
+		f.startWatcher()
+		f.requireSaved(3*rotationDelay, "gap gap", true)
+		f.clockLead.Store(int64(oneDay))
+		f.writeLines(handle, 2)
+		(&history{fixture: f}).sleep(3 * rotationDelay)
+		f.stop()
+		if f.saved == nil {
+			t.Error("the watcher saved nothing after the write, expected its receipt or a gap")
 		}
 	})
 }
