@@ -61,7 +61,8 @@ func TestTotalsOfACorrectedReturnEndTheGapsOfItsWindow(t *testing.T) {
 
 func TestMalformedJournalRecordKeepsWhatIsReadableOfItsLink(t *testing.T) {
 	const unknown, sale = "unknown", `{"id":"1","type":"sale","time":"2027-01-04T10:00:07Z","lines":[{"category":"milk"`
-	const transaction = "<Transaction><WorkstationID>1</WorkstationID><SequenceNumber>2</SequenceNumber><RetailTransaction>"
+	const transaction = "<Transaction><WorkstationID>1</WorkstationID><SequenceNumber>2</SequenceNumber>" +
+		"<RetailTransaction>"
 	const end = "</RetailTransaction></Transaction>\n"
 	for content, expected := range map[string]string{
 		`{"id":"2","type":"void","original_id":"T1"`:    "T1",

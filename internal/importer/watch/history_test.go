@@ -212,7 +212,9 @@ func (h *history) formatOldExport(firstNumber int) string {
 }
 
 func (h *history) writeMalformedRefund() {
-	text := map[string]string{"jsonl": `{"id":"0","type":"return","orig` + "\n", "poslog": "<Transaction>&<TransactionLink/></Transaction>"}
+	text := map[string]string{
+		"jsonl": `{"id":"0","type":"return","orig` + "\n", "poslog": "<Transaction>&<TransactionLink/></Transaction>",
+	}
 	if text[h.format] != "" {
 		h.writeText(h.createName(), h.prolog+text[h.format]+h.sellReceipt(7))
 		h.refundTimes = append(h.refundTimes, h.getTrueTime())

@@ -319,7 +319,8 @@ func TestMalformedRefundsOfOneReadShareTheirWindow(t *testing.T) {
 		}
 		f.appendText("journal", strings.Repeat(`{"id":"4","type":"void","ti`+"\n", 5)+formatLines(5))
 		f.requireGaps(2*pollInterval, 0)
-		if count, expected := len(f.refundGapTimes), int(f.getDay(saleTime)-*f.catalog.Stores[0].Opened)+1; count != expected {
+		expected := int(f.getDay(saleTime)-*f.catalog.Stores[0].Opened) + 1
+		if count := len(f.refundGapTimes); count != expected {
 			t.Errorf("the malformed voids give %d gap lines, expected %d", count, expected)
 		}
 	})

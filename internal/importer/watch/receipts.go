@@ -238,7 +238,10 @@ func (w *Watcher) encodeUnknownDays(
 		times = file.Unreadable.join(file.Unread)
 		lines = w.encodeGaps(times, cause)
 	}
-	if days := w.roundToDays(refundDays.join(times).include(r.RefundTimes...)); r.RefundTimes != nil && days != *refundDays {
+	if r.RefundTimes == nil {
+		return lines
+	}
+	if days := w.roundToDays(refundDays.join(times).include(r.RefundTimes...)); days != *refundDays {
 		lines, *refundDays = append(lines, w.encodeRefundGaps(days)...), days
 	}
 	return lines

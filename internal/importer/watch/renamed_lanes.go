@@ -75,7 +75,8 @@ func (w *Watcher) listRenamedReceipts(
 	for _, match := range matches {
 		key := changeDay{match.laneChange, getLaneDay(match.receipt)}
 		matchCounts[key]++
-		isExported[key] = isExported[key] || file.Position.End == 0 && file.Unread.First.Sub(match.receipt.Time) > maxWriteTime
+		isExported[key] = isExported[key] ||
+			file.Position.End == 0 && file.Unread.First.Sub(match.receipt.Time) > maxWriteTime
 	}
 	isEvident := map[laneChange]bool{}
 	for key, count := range matchCounts {
