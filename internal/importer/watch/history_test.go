@@ -221,10 +221,16 @@ func (h *history) writeMalformedRefund() {
 	}
 }
 
+// rebootUnderWrongClock follows a downtime of days, in which a sale is lost.
 func (h *history) rebootUnderWrongClock() {
 	h.stopRelay(true)
+	h.endReceipts()
+	h.clockLead.Add(int64(oneDay))
+	h.truncateSpareJournal()
+	h.clockLead.Add(int64(2 * oneDay))
 	h.startUnderWrongClock(time.Duration(h.random.IntN(201)-100) * oneDay)
 	h.isRunning = true
+	h.sleep(3 * rotationDelay)
 }
 
 // hasReadHeader reports whether the till may leave out the next header.
