@@ -110,11 +110,7 @@ func (e *engine) classifySilence() (gapDays, closureDays daySet) {
 	adoptedDays := slices.Clone(e.state.AdoptedSilentDays)
 	adoptedDays.removeAll(e.state.ExplainedDays)
 	adoptedDays.removeAll(e.state.VerifiedDays) // The log has them whole, so findSilentDays decides.
-	for day := range adoptedDays.intersect(e.state.Lanes.CoveredDays).iterateDays {
-		if e.state.Recovery.IsProven(day) {
-			adoptedDays.remove(day, day)
-		}
-	}
+	adoptedDays.removeAll(e.selectReplayedSilence(adoptedDays))
 	candidateDays := slices.Clone(adoptedDays)
 	if hasClosure {
 		candidateDays.addAll(e.findSilentDays(func(cell.Day) bool { return true }))
@@ -127,6 +123,34 @@ func (e *engine) classifySilence() (gapDays, closureDays daySet) {
 		}
 	}
 	return gapDays, closureDays
+}
+
+// selectReplayedSilence returns those of adoptedDays that findSilentDays can decide as the lost gateway would have: the
+// lanes have replayed the day, and each reference day of its run, whose cells lack the minutes and the folded hours.
+// A day that only the tills' own lanes cover needs no reference.
+func (e *engine) selectReplayedSilence(adoptedDays daySet) (replayed daySet) {
+	coveredDays, isProven := adoptedDays.intersect(e.state.Lanes.CoveredDays), e.state.Recovery.IsProven
+	if len(coveredDays) == 0 {
+		return nil
+	}
+	history, activeDays := tradingHistory{activity: e.state.Activity}, slices.Sorted(maps.Keys(e.state.Activity))
+	for _, run := range adoptedDays {
+		runDays, isComparable := daySet{run}, true
+		for day := range runDays.iterateDays {
+			for ; len(activeDays) > 0 && activeDays[0] < day; activeDays = activeDays[1:] {
+				e.addReferenceDay(&history, activeDays[0])
+			}
+			for _, reference := range history.listReferenceDays(day) {
+				isComparable = isComparable && isProven(reference)
+			}
+		}
+		for day := range runDays.intersect(coveredDays).iterateDays {
+			if isProven(day) && (isComparable || !e.hasRelay(day)) {
+				replayed.add(day, day)
+			}
+		}
+	}
+	return replayed
 }
 
 // findSilentDays returns the days of the silent runs, before the released-through time, in which the store usually has
