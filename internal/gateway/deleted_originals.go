@@ -111,7 +111,8 @@ func (e *engine) reportDeletedOriginal(line *pos.Line, arrived *arrival) error {
 	if arrived.hasConfirmation() {
 		confirmedAt = arrived.getVerdictClock().getEarliest()
 	}
-	windowStart, latestTime := maxTime(line.Time, confirmedAt).Add(-e.getWindow()).Unix(), line.Time.Add(link.MaxVoidLead)
+	windowStart := e.getEarliestSaleTime(maxTime(line.Time, confirmedAt).Unix())
+	latestTime := line.Time.Add(link.MaxVoidLead)
 	deletedDays := e.findDeletedDays(line.OriginalID, windowStart, latestTime.Unix())
 	if len(deletedDays) == 0 {
 		return nil

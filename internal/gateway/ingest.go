@@ -136,6 +136,9 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			}
 			previousSequence := e.rejected.LastSequence
 			isNew := e.saveRejection(line, rejected, arrived, resubmitted)
+			if isNew {
+				e.noteUnrepeatableRejection(member, line, rejected, arrived)
+			}
 			if rejected.lacksOriginal && e.rejected.LastSequence > previousSequence {
 				if err := e.reportDeletedOriginal(line, arrived); err != nil {
 					return nil, err

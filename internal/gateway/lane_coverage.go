@@ -32,6 +32,10 @@ type laneState struct {
 	// in Unix seconds.
 	MalformedTimes map[uint64]int64 `json:"malformed_times,omitempty"`
 	Verdicts       sharedVerdicts   `json:"verdicts,omitzero"`
+	// WindowDays is the correction window as of the last noteWindowEdit, or 0.
+	WindowDays int `json:"window_days,omitempty"`
+	// UnexpectedDays have a line of a lane that is not expected on them. The next release marks them.
+	UnexpectedDays daySet `json:"unexpected_days,omitempty"`
 	// ClearedThrough has, for each day that was cleared before its end, the time that was released by then, in Unix
 	// seconds. The lanes must report the rest of that day.
 	ClearedThrough map[cell.Day]int64 `json:"cleared_through,omitempty"`
@@ -105,6 +109,7 @@ func (e *engine) refreshLaneCoverage() {
 	if len(e.store.Lanes) == 0 || e.builder.recordingSince == 0 {
 		return
 	}
+	e.markUnexpectedDays()
 	e.uncoverPendingDays()
 	e.noteEndedLanes()
 	maps.DeleteFunc(e.state.Lanes.MalformedTimes, func(_ uint64, unixTime int64) bool {
@@ -215,6 +220,10 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 	if a.base.Epoch != 0 {
 		lanes.AdoptedEpoch, lanes.AdoptedVersion = a.base.Epoch, a.base.Version
 		lanes.Losses.Unreported = nil // The cursors of this disk may be older than those of that writer.
+		// That writer has noted the edits up to its revision, and this disk's window may be older.
+		if a.base.ChainRevision >= e.catalog.Revision {
+			lanes.WindowDays = e.catalog.CorrectionWindowDays
+		}
 		lanes.Inherited = slices.DeleteFunc(lanes.Inherited, lanes.hasAdopted)
 	}
 	lanes.MarkVersion, lanes.CoveredDays = e.getNextVersion(), nil

@@ -110,6 +110,7 @@ func (e *engine) encodeOwnDoubts() string {
 		Rejected: gaps[wire.Gap_REJECTED_TRANSACTIONS], Cleared: gaps[wire.Gap_CLEARED],
 	})
 	current.Rejected.addAll(e.rejected.unlistedPostDays)
+	current.Outside.addAll(e.state.Lanes.UnexpectedDays)
 	for _, inherited := range e.state.Lanes.Inherited {
 		current.addAll(inherited)
 	}
@@ -118,7 +119,8 @@ func (e *engine) encodeOwnDoubts() string {
 	if e.hasClaimed {
 		current.Epoch = e.state.Epoch
 	}
-	if encodeDoubts(current) != encodeDoubts(e.lastDoubts) || len(e.rejected.unlistedPostDays) > 0 {
+	if encodeDoubts(current) != encodeDoubts(e.lastDoubts) ||
+		len(e.rejected.unlistedPostDays)+len(e.state.Lanes.UnexpectedDays) > 0 {
 		current.Version = e.getNextVersion()
 	}
 	e.lastDoubts = current
@@ -197,6 +199,7 @@ func (e *engine) applyInheritedDoubts() bool {
 		e.markOutsideLanes(inherited.Unacked)
 		e.state.UnverifiedDays.addAll(inherited.Unacked)
 		e.rejected.addLostDays(inherited.Rejected)
+		e.addLostRefunds(inherited.Rejected)
 		e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].addAll(inherited.Mismatched)
 		e.state.LostMismatchDays.addAll(inherited.Mismatched)
 		for day := range inherited.Cleared.subtract(e.builder.gaps[wire.Gap_CLEARED]).iterateDays {
@@ -222,6 +225,7 @@ func (e *engine) hasOutsideSource(day cell.Day) bool {
 
 // refreshLaneDoubts precedes each commit.
 func (e *engine) refreshLaneDoubts() error {
+	e.noteWindowEdit()
 	hasEdits, hasInherited := e.applyLaneEdits(), e.applyInheritedDoubts()
 	if err := e.flagLaneLosses(); err != nil {
 		return err

@@ -92,12 +92,14 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		if order, hasChanged := e.advanceLineOrder(member, reading); hasChanged {
 			changed.Orders = map[string]lineOrder{header.Lane: order}
 		}
+		unexpectedDays := e.findUnexpectedDays(member, reading)
+		lanes.UnexpectedDays.addAll(unexpectedDays)
 		lanes.addInherited(member.lane.doubts)
 		ownDoubts = e.appendOwnVerdicts(e.encodeOwnDoubts())
 		if exchange := (doubtExchange{header.Doubts, ownDoubts}); exchange != lanes.Exchanges[header.Lane] {
 			changed.Exchanges = map[string]doubtExchange{header.Lane: exchange}
 		}
-		encoded, _ := json.Marshal(laneRecord{changed, member.lane.doubts}) // It has only strings and numbers.
+		encoded, _ := json.Marshal(laneRecord{changed, member.lane.doubts, unexpectedDays}) // No value can fail.
 		e.log.Append(append([]byte{byte(link.KindLaneCursor)}, encoded...))
 		lanes.mergeCursors(changed)
 	} else {
@@ -151,10 +153,16 @@ func (s *session) getReplayStart() cell.Day {
 	return max(s.getDay(s.clock.readTime().getEarliest().Unix())-cell.Day(dayCount), 1)
 }
 
+// getReplayedDays returns the days of which a replay can save a line that has arrived by reading.
+func (s *session) getReplayedDays(reading clockReading) cell.DayRange {
+	return cell.DayRange{First: s.getReplayStart(), Last: s.getDay(reading.getLatest().Add(maxFutureTime).Unix())}
+}
+
 // laneRecord is the payload of a link.KindLaneCursor record: one cursor, and the doubts that its batch has raised.
 type laneRecord struct {
 	laneCursors
-	Doubts doubts `json:"doubts,omitzero"`
+	Doubts         doubts `json:"doubts,omitzero"`
+	UnexpectedDays daySet `json:"unexpected_days,omitempty"`
 }
 
 // laneCursors is part of a checkpoint.
@@ -187,5 +195,6 @@ func (s *laneState) applyRecord(payload []byte) error {
 	err := json.Unmarshal(payload[1:], &changed)
 	s.mergeCursors(changed.laneCursors)
 	s.addInherited(changed.Doubts)
+	s.UnexpectedDays.addAll(changed.UnexpectedDays)
 	return err
 }

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
@@ -43,4 +41,7 @@ func (s linkStore) IsSaleDeleted(r *link.Record) bool { return s.isSaleDeleted(r
 func (s linkStore) MayBeAdopted(r *link.Record) bool  { return s.state.Recovery.mayHold(r) }
 func (s linkStore) IsExpired(day cell.Day) bool       { return s.cells.IsExpired(day) }
 func (s linkStore) GetCalendar() calendar.Calendar    { return s.store.Calendar }
-func (s linkStore) GetWindow() time.Duration          { return s.getWindow() }
+
+func (s linkStore) GetEarliestSaleTime(refundTime int64) int64 {
+	return s.getEarliestSaleTime(refundTime)
+}

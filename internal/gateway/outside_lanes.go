@@ -1,11 +1,14 @@
 package gateway
 
 // Lanes prove only what the listed lanes have delivered. A day with any other source (an import, a resubmission, a
-// direct post or a removed lane) has the caveat OUTSIDE_LANES for good, so after a loss only control totals prove it.
+// direct post, or a lane that is removed or not expected) has the caveat OUTSIDE_LANES for good, so after a loss only
+// control totals prove it. So has a day with a verdict that a replay may not repeat.
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/refusal"
@@ -111,4 +114,35 @@ func (e *engine) markResubmitted(resubmitted *batch) error {
 	}
 	e.markOutsideLanes(days)
 	return e.refreshCaveats()
+}
+
+// findUnexpectedDays returns the unmarked days with lanes on which member has a line that no expected lane replays.
+func (e *engine) findUnexpectedDays(member *batch, reading clockReading) (days daySet) {
+	header := &member.lane.header
+	isDated := func(listed chain.Lane) bool { return listed.ID == header.Lane && cmp.Or(listed.From, listed.To) != nil }
+	if !slices.ContainsFunc(e.store.Lanes, isDated) {
+		return nil
+	}
+	replayedDays := e.getReplayedDays(reading)
+	for index := range member.lines {
+		day := e.getDay(member.lines[index].Time.Unix())
+		if !replayedDays.Contains(day) {
+			continue
+		}
+		expected := listExpectedLanes(e.store.Lanes, day)
+		isCopyOfExpected := len(header.Confirmations) > 0 && slices.Contains(expected, header.Confirmations[index].Origin)
+		if len(expected) > 0 && !slices.Contains(expected, header.Lane) && !isCopyOfExpected {
+			days.add(day, day)
+		}
+	}
+	return days.subtract(e.listOutsideDays())
+}
+
+// markUnexpectedDays is part of a release, since an earlier version would time a basket. Until then only the outboxes
+// have the mark.
+func (e *engine) markUnexpectedDays() {
+	if lanes := &e.state.Lanes; len(lanes.UnexpectedDays) > 0 {
+		e.markOutsideLanes(lanes.UnexpectedDays)
+		lanes.UnexpectedDays, e.needsCheckpoint = nil, true
+	}
 }

@@ -156,6 +156,8 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			HasTotals:    e.state.ControlTotals[day].canVerify(),
 			IsCleared:    e.isAcceptedByClearing(day),
 			IsCovered:    e.state.Lanes.CoveredDays.contains(day),
+			IsSettled:    e.state.Lanes.SettledDays.contains(day),
+			WindowDays:   e.getWindowDaysOn(day),
 			WasCurrent:   e.state.Recovery.CurrentDays.contains(day),
 			SaleCount:    received.countSales(),
 			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
@@ -164,7 +166,10 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			HasUnlinkedVoid:   !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day]+received.EvictedVoidCount > 0,
 		}
 	}
-	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.catalog.CorrectionWindowDays)
+	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.getLongestEditedWindowDays())
+	for _, day := range e.state.Recovery.ListRefutedDays() {
+		e.markOutsideLanes(daySet{{First: day, Last: day}})
+	}
 	e.applyCorrections(corrections)
 	e.flagMisdatedDays()
 	e.needsCheckpoint = e.needsCheckpoint || hasChanged

@@ -103,6 +103,18 @@ func (l *rejectedList) addLostDays(days daySet) {
 	l.addUnverifiedDays(days)
 }
 
+// addLostRefunds follows the loss of the entries behind the gaps of days, which lanes still prove. One of them can be a
+// refund of a sale of an earlier one, whose own control totals do not count it.
+func (e *engine) addLostRefunds(days daySet) {
+	for day := range days.iterateDays {
+		saleDays := days.intersect(daySet{{First: day - cell.Day(e.getWindowDaysOn(day)) - 1, Last: day - 1}})
+		if refunds := e.rejected.EvictedRefunds[day]; e.hasLanes(day) && len(saleDays) > 0 {
+			refunds.Days.addAll(saleDays)
+			e.rejected.EvictedRefunds[day], e.rejected.needsSnapshot = refunds, true
+		}
+	}
+}
+
 // forgetEvictedDays follows control totals that account for the evicted entries of days.
 func (l *rejectedList) forgetEvictedDays(days daySet) {
 	previous := slices.Clone(l.EvictedDays)

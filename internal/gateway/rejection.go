@@ -80,6 +80,9 @@ func (e *engine) saveRejection(
 		e.rejected.addResentID(e.getDay(line.Time.Unix()), line.ID, e.state.Deleted[e.getDay(line.Time.Unix())].IDSum)
 	case e.wasResolved(&entry):
 		return false
+	case entry.isVoidableConflict() && e.wasSettled(line, arrived):
+		e.rejected.addMalformedConflict(entry.getConflictTime()) // A later void can still mean it.
+		return false
 	default:
 		e.rejected.addEntry(entry, e.catalog.CorrectionWindowDays)
 	}

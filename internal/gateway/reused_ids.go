@@ -27,8 +27,8 @@ func (s *session) trimReuseSuffix(r *link.Record) string {
 }
 
 // mayBeSameTransaction reports whether r and a transaction at instant with its id can be an error and its correction.
-func (s *session) mayBeSameTransaction(r *link.Record, instant time.Time) bool {
-	return instant.Sub(time.Unix(r.Time, 0)).Abs() <= s.getWindow()+maxFutureTime
+func (e *engine) mayBeSameTransaction(r *link.Record, instant time.Time) bool {
+	return instant.Sub(time.Unix(r.Time, 0)).Abs() <= e.getWindowAt(max(r.Time, instant.Unix()))+maxFutureTime
 }
 
 // findReuseSuffix returns the suffix for transaction, whose id is taken, or "" if it is a conflict. It also is one if

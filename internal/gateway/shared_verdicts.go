@@ -44,6 +44,8 @@ type sharedVerdicts struct {
 	UnclaimedVoids verdictSet `json:"unclaimed_voids,omitempty"`
 	// MalformedLines had an id without an owner at their first delivery.
 	MalformedLines verdictSet `json:"malformed_lines,omitempty"`
+	// WindowEdits decide the links of refunds. They are shared at any age, since a standby's catalog can be older.
+	WindowEdits windowEdits `json:"window_edits,omitempty"`
 }
 
 func compareVerdictKeys(a, b verdictKey) int {
@@ -129,13 +131,13 @@ func (v *sharedVerdicts) listSharedSets() [2]*verdictSet {
 
 // addVerdicts reports whether v lacked one of added.
 func (v *sharedVerdicts) addVerdicts(added sharedVerdicts) bool {
-	hasNewVoid := v.RefundedVoids.addKeys(added.RefundedVoids...)
-	return v.MalformedLines.addKeys(added.MalformedLines...) || hasNewVoid
+	hasNewVoid, hasNewEdit := v.RefundedVoids.addKeys(added.RefundedVoids...), v.WindowEdits.addEdits(added.WindowEdits...)
+	return v.MalformedLines.addKeys(added.MalformedLines...) || hasNewVoid || hasNewEdit
 }
 
 // encodeVerdicts returns at most maxBytes that start with verdictSeparator, or "" if v is empty or none fits.
 func (v *sharedVerdicts) encodeVerdicts(maxBytes int) string {
-	for count := max(len(v.RefundedVoids), len(v.MalformedLines)); count > 0; count = count * 7 / 8 {
+	for count := max(len(v.RefundedVoids), len(v.MalformedLines), len(v.WindowEdits)); count > 0; count = count * 7 / 8 {
 		var output []byte
 		for _, set := range v.listSharedSets() {
 			keys, previous := set.selectLatest(count), cell.Day(0)
@@ -145,6 +147,7 @@ func (v *sharedVerdicts) encodeVerdicts(maxBytes int) string {
 				output = append(output, binary.LittleEndian.AppendUint64(nil, key.Hash)[:verdictHashBytes]...)
 			}
 		}
+		output = v.WindowEdits.appendEncoded(output)
 		if text := verdictSeparator + base64.RawURLEncoding.EncodeToString(output); len(text) <= maxBytes {
 			return text
 		}
@@ -169,6 +172,7 @@ func decodeVerdicts(doubtsText string) (v sharedVerdicts, _ error) {
 			set.addKeys(verdictKey{day, binary.LittleEndian.Uint64(hash[:])})
 		}
 	}
+	v.WindowEdits = decodeWindowEdits(&decoder)
 	if err != nil || !decoder.IsComplete() {
 		return sharedVerdicts{}, newDoubtsRefusal(doubtsText)
 	}

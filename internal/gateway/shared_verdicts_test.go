@@ -106,6 +106,7 @@ func TestUnreadableVerdictsAreRefused(t *testing.T) {
 
 func FuzzDecodeVerdicts(f *testing.F) {
 	seed := sharedVerdicts{RefundedVoids: verdictSet{{5, 1 << 40}, {9, 2}}, MalformedLines: verdictSet{{7, 3}}}
+	seed.WindowEdits = windowEdits{{Revision: 2, Since: 1 << 31, Days: 7, PreviousDays: 14}}
 	f.Add(seed.encodeVerdicts(lane.MaxDoubtsBytes))
 	f.Fuzz(func(t *testing.T, text string) {
 		if decoded, err := decodeVerdicts(text); err == nil {

@@ -115,6 +115,7 @@ func (e *engine) continueFromCentral(central *wire.Summary, absent absentDays) e
 	e.state.ExplainedDays.removeAll(silentDays)
 	e.builder.adoptedConflict = central.AdoptedConflict
 	e.rejected.addEvictedDays(newSummaryBuilder(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
+	e.addLostRefunds(newSummaryBuilder(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
 	e.logger.Warn("this disk is older than the central state; for the days listed as gaps, replay the tills' journals "+
 		"and send their control totals",
 		"central_version", central.Version, "days", suspectDays)

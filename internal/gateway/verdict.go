@@ -162,6 +162,19 @@ func (e *engine) noteUnstableVerdict(member *batch, instant time.Time, verdict *
 	}
 }
 
+// noteUnrepeatableRejection follows a new rejection of line. If that depends on the log or the catalog, a replay can
+// save the line after it has been entered again, so no lane proves its day. A void that waits needs no new entry.
+func (e *engine) noteUnrepeatableRejection(member *batch, line *pos.Line, rejected *Rejection, arrived *arrival) {
+	isWaitingVoid := line.Type == pos.Void && rejected.Code == CodeInvalid
+	isRepeatable := line.Err != nil || rejected.isMisdated || isWaitingVoid
+	if member.lane == nil || isRepeatable && !line.HasOtherCurrency(e.catalog.Currency) {
+		return
+	}
+	if day := e.getDay(line.Time.Unix()); e.getReplayedDays(arrived.clockReading).Contains(day) {
+		member.lane.doubts.Outside.add(day, day)
+	}
+}
+
 // checkTime applies the correction window and the store's dates.
 func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arrival) *Rejection {
 	if rejected := arrived.checkWindow(instant); rejected != nil {
@@ -216,8 +229,18 @@ func (e *engine) wasDelivered(rejected *Rejection, arrived *arrival) bool {
 
 // wasJudged reports whether the writer of the adopted version had the rejection of entry.
 func (e *engine) wasJudged(entry *RejectedEntry) bool {
-	judged, confirmedAt := &e.state.Lanes.Judged, entry.ConfirmedAt.Unix()
-	return !entry.ConfirmedAt.IsZero() && confirmedAt < judged.Through && judged.Days.contains(e.getDay(confirmedAt))
+	return !entry.ConfirmedAt.IsZero() && e.isJudgedTime(entry.ConfirmedAt.Unix())
+}
+
+func (e *engine) isJudgedTime(confirmedAt int64) bool {
+	judged := &e.state.Lanes.Judged
+	return confirmedAt < judged.Through && judged.Days.contains(e.getDay(confirmedAt))
+}
+
+// wasSettled reports whether that writer had line, and has left its day exact for good. The cells then need no verdict.
+func (e *engine) wasSettled(line *pos.Line, arrived *arrival) bool {
+	return arrived.isFromRelay && e.isJudgedTime(arrived.confirmation.Time) &&
+		e.state.Lanes.SettledDays.contains(e.getDay(line.Time.Unix()))
 }
 
 // limitPossibleDays removes the possible days of entry that that writer has ruled out, by control totals that this disk
@@ -255,7 +278,8 @@ func (e *engine) adoptVerdicts(adopted *summaryBuilder) {
 	e.state.Lanes.Judged = judged
 	for index := range e.rejected.Entries { // See wasVoidApplied.
 		entry := &e.rejected.Entries[index]
-		lacksOriginal := entry.isWaitingVoid() && entry.ReceiptID == ""
+		hasLaterOwner := entry.Day < min(entry.OtherDay, adopted.revisableSince) // See isLaterOwner.
+		lacksOriginal := entry.isWaitingVoid() && (entry.ReceiptID == "" || hasLaterOwner)
 		if lacksOriginal && !entry.HidesNoAmount && entry.Day < e.getDay(judged.Through) &&
 			judged.Days.contains(entry.Day) && !judged.RejectedDays.contains(entry.Day) {
 			entry.HidesNoAmount, e.rejected.needsSnapshot = true, true

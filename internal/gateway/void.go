@@ -20,6 +20,9 @@ func (e *engine) checkVoid(added *link.Record) error {
 		return err
 	}
 	original, err := e.links.FindOriginal(added.OriginalID)
+	if original != nil && e.isLaterOwner(original, added) {
+		original = nil
+	}
 	hasAmount := slices.ContainsFunc(added.Lines, func(line basket.Line) bool { return line.AmountCents != 0 })
 	if hasAmount && original == nil && err == nil {
 		var isRepeat bool
@@ -49,6 +52,13 @@ func (e *engine) checkVoid(added *link.Record) error {
 		"the void takes effect when that arrives", added.OriginalID)
 	rejected.lacksOriginal, rejected.hidesNoAmount = true, !hasAmount || e.wasVoidApplied(added.Day)
 	return rejected
+}
+
+// isLaterOwner reports whether original only reuses the id that void names. A replay that begins between a void and its
+// original brings both the void and that later transaction. A gateway that had the original has listed no gap.
+func (e *engine) isLaterOwner(original, void *link.Record) bool {
+	return link.PrecedesOriginal(void, original) && e.hasLanes(void.Day) && e.wasVoidApplied(void.Day) &&
+		(!e.mayBeSameTransaction(original, time.Unix(void.Time, 0)) || e.state.Lanes.SettledDays.contains(void.Day))
 }
 
 // wasVoidApplied reports whether the adopted cells have the effect of each replayed void of day. A replay can begin

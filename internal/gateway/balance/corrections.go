@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -19,6 +20,8 @@ type DayFacts struct {
 	IsCleared bool
 	// IsCovered is set if every lane has reported the whole day.
 	IsCovered bool
+	// IsSettled is set if the adopted version had the day exact, and too old for a lane to change.
+	IsSettled bool
 	// WasCurrent is set if the adopted version had every lane's lines of the day so far, and no doubt about it.
 	WasCurrent bool
 	// SaleCount counts the log's sales, including the cancelled ones.
@@ -33,6 +36,8 @@ type DayFacts struct {
 	IsPartlyLost bool
 	// HasUnlinkedReturn and HasUnlinkedVoid are set if such a transaction names an original that the log lacks.
 	HasUnlinkedReturn, HasUnlinkedVoid bool
+	// WindowDays is the correction window of the day's refunds, or 0 for that of Reconcile.
+	WindowDays int
 }
 
 // Corrections has, by the day that books them, amounts that have left the balance. The caller makes them pending.
@@ -101,6 +106,8 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 		}
 	}
 	r.wholeSince = max(l.FindLastUnprovenDay()+1, l.LinkableSince)
+	r.compareSettledGroups()
+	r.wholeSince = max(l.FindLastUnprovenDay()+1, r.wholeSince)
 	r.flagDependentDays()
 	for _, g := range l.Groups {
 		// The log has a sale or a refund that the cells lack, such as imported history.
@@ -168,9 +175,15 @@ func (l *Ledger) BeginDoubt(isDeleted func(cell.Day) bool, firstRetainedDay cell
 	l.FirstRetainedDay = firstRetainedDay
 }
 
-// mayLackOriginals reports whether an original that a refund of day names can be of a day that is not whole.
+// mayLackOriginals reports whether an original that a refund of day names can be of a day that is not whole. A void
+// still finds its original on the day after the window.
 func (r *reconciliation) mayLackOriginals(day cell.Day) bool {
-	return max(day-r.windowDays, 0) < r.wholeSince
+	facts := r.getFacts(day)
+	firstDay := day - cmp.Or(cell.Day(facts.WindowDays), r.windowDays)
+	if facts.HasUnlinkedVoid {
+		firstDay--
+	}
+	return max(firstDay, 0) < r.wholeSince
 }
 
 // isDependent reports whether a transaction that the log may lack would change the effect of a refund of day.
@@ -184,7 +197,7 @@ func (r *reconciliation) isDependent(day cell.Day) bool {
 // flagDependentDays leaves out the released groups that were never flagged: their refunds were booked before the
 // loss.
 func (r *reconciliation) flagDependentDays() {
-	for day := r.wholeSince; r.mayLackOriginals(day); day++ {
+	for day := r.wholeSince; r.wholeSince > 0 && day <= r.wholeSince+r.windowDays; day++ {
 		if g := r.findGroup(day); (g == nil || g.WasFlagged || !g.WasReleased) && r.isDependent(day) {
 			r.flagGroup(r.ensureGroup(day))
 		}
@@ -246,7 +259,8 @@ func (r *reconciliation) correctSalesAndPaid(g *group) {
 }
 
 // correctSaleDates moves refunds to the days of their sales, and ends the flags of the known groups. What those gain in
-// all leaves the latest group that stays flagged. Without one, every group that would change waits with a flag.
+// all leaves the latest group that stays flagged. Without one, every group that would change waits with a flag. The
+// cells of a refuted group may be right, so it takes nothing.
 func (r *reconciliation) correctSaleDates() {
 	var known []*group
 	var source *group
@@ -254,7 +268,7 @@ func (r *reconciliation) correctSaleDates() {
 	for _, g := range r.Groups {
 		if r.isKnown(g) {
 			known, remainder.Refunds = append(known, g), remainder.Refunds.Subtract(g.Balance.Refunds)
-		} else if g.IsFlagged && r.isFinal(g) && (source == nil || g.getLastDay() > source.getLastDay()) {
+		} else if g.IsFlagged && !g.IsRefuted && r.isFinal(g) && (source == nil || g.getLastDay() > source.getLastDay()) {
 			source = g
 		}
 	}
@@ -267,9 +281,11 @@ func (r *reconciliation) correctSaleDates() {
 			}
 		}
 	}
+	isDisputed := slices.ContainsFunc(r.Groups, func(g *group) bool { return g.IsRefuted && !g.isProven() })
 	for _, g := range known {
 		if source == nil && !remainder.Refunds.IsZero() && !g.Balance.Refunds.IsZero() {
 			r.flagGroup(g)
+			g.IsRefuted = g.IsRefuted || isDisputed
 			continue
 		}
 		r.corrections.takeFromBalance(g, Amounts{Refunds: g.Balance.Refunds})

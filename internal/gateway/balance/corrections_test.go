@@ -127,9 +127,9 @@ func TestVoidWithAnUnknownOriginalWaitsForTheWindowBeforeIt(t *testing.T) {
 	l := newTestLedger(t, 7)
 	l.AddEffect(7, newRefunds(50, 50), true)
 	l.facts[7].HasUnlinkedVoid = true
-	l.proveDays(7-testWindowDays+1, 7)
-	l.requireResult(nil, 7)
 	l.proveDays(7-testWindowDays, 7)
+	l.requireResult(nil, 7)
+	l.proveDays(7-testWindowDays-1, 7)
 	l.requireResult(Corrections{7: newRefunds(50, 50)})
 }
 

@@ -27,6 +27,9 @@ type requirement struct {
 	// Excess is the effects of the log minus the adopted amounts.
 	Excess Amounts `json:"excess,omitzero"`
 	Shortfall
+	// IsCompared is set once compareSettledGroups has had the group, and IsRefuted is for ListRefutedDays.
+	IsCompared bool `json:"is_compared,omitempty"`
+	IsRefuted  bool `json:"is_refuted,omitempty"`
 }
 
 // Shortfall is what the log lacks of the adopted cells of a group although each of its days has evidence.

@@ -48,8 +48,8 @@ type Store interface {
 	// ListWaitingVoidTimes returns the times, in Unix seconds, of the unsaved voids that wait for originalID.
 	ListWaitingVoidTimes(originalID string) []int64
 	GetCalendar() calendar.Calendar
-	// GetWindow returns the length of the correction window.
-	GetWindow() time.Duration
+	// GetEarliestSaleTime returns the start of the correction window of a refund at refundTime. Both are in Unix seconds.
+	GetEarliestSaleTime(refundTime int64) int64
 }
 
 // Linker has no state of its own, so it needs no checkpoint. It is not safe for concurrent use.

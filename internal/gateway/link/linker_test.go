@@ -36,7 +36,10 @@ func (*memoryStore) WasRefunded(_, _ *Record) bool  { return false }
 func (*memoryStore) MayBeReplayed(*Record) bool     { return false }
 func (*memoryStore) IsExpired(cell.Day) bool        { return false }
 func (*memoryStore) GetCalendar() calendar.Calendar { return storeCalendar }
-func (*memoryStore) GetWindow() time.Duration       { return 30 * oneDay }
+
+func (*memoryStore) GetEarliestSaleTime(refundTime int64) int64 {
+	return refundTime - 30*cell.SecondsPerDay
+}
 
 func (*memoryStore) ListWaitingVoidTimes(string) []int64 { return nil }
 

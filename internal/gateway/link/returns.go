@@ -14,7 +14,7 @@ import (
 // IsInWindow reports whether refund, a return or void, may revise the cell of sale. The clock has no say, so the result
 // does not depend on when either arrives.
 func (l *Linker) IsInWindow(refund, sale *Record) bool {
-	return !precedesSale(refund, sale) && refund.Time-sale.Time <= int64(l.store.GetWindow()/time.Second) &&
+	return !precedesSale(refund, sale) && sale.Time >= l.store.GetEarliestSaleTime(refund.Time) &&
 		(!l.store.IsExpired(sale.Day) || l.store.MayBeAdopted(refund))
 }
 

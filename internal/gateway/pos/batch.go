@@ -30,9 +30,14 @@ type Line struct {
 	text        []byte
 }
 
-// CheckCurrency makes l malformed if it names another currency than expected, the chain's. An empty one matches any.
+// HasOtherCurrency reports whether l names another currency than expected, the chain's. An empty one matches any.
+func (l *Line) HasOtherCurrency(expected string) bool {
+	return expected != "" && l.Currency != "" && !strings.EqualFold(l.Currency, expected)
+}
+
+// CheckCurrency makes l malformed if it has another currency than expected.
 func (l *Line) CheckCurrency(expected string) {
-	if l.Err == nil && expected != "" && l.Currency != "" && !strings.EqualFold(l.Currency, expected) {
+	if l.Err == nil && l.HasOtherCurrency(expected) {
 		l.Err = fmt.Errorf(`"currency" is not %q, the chain's; convert the amounts and send the line again`, expected)
 	}
 }

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// No outbox has an edit that 0.5.0 has applied.
+func TestReplayThatDiffersFromASettledDayFlagsItAndMovesNoRefund(t *testing.T) {
+	s := newLaneStoreWithWindow(t, 14)
+	s.tradeDays(0, 12)
+	s.sendRefunds(refundedSaleTime, 12, false)
+	s.tradeDays(13, 13)
+	s.editWindow(7)
+	s.tradeDays(14, 14)
+	for _, lastDay := range []time.Duration{14, 16} {
+		s.discardDoubts()
+		s.requireSameRefundsAfterTakeover(s.config.Catalog, lastDay)
+		if days := s.GetStatus().Unverified; len(days) == 0 || days[0].First != getTestDay(2) {
+			t.Fatalf("after day %d the unverified days are %v, expected day 2 first", lastDay, days)
+		}
+	}
+}
+
+func TestVoidOfASaleOnTheDayBeforeTheReplayKeepsItsRefund(t *testing.T) {
+	s := newLaneStoreWithWindow(t, 4)
+	s.tradeDays(0, 1)
+	s.tradeInBothLanes(oneDay + 20*time.Hour)
+	s.tradeDays(2, 5)
+	s.clock.now = testStart.Add(6*oneDay + 10*time.Hour)
+	s.sendRefunds(oneDay+20*time.Hour, 6, true)
+	s.tradeDays(6, 20)
+	if refunds := s.listCentralRefunds(20); refunds[6][1] != 1200 {
+		t.Fatalf("the refunds by day are %v, expected 1200 cents paid on day 6", refunds)
+	}
+	s.requireSameRefundsAfterTakeover(s.config.Catalog, 20)
+	s.requireUnverifiedDays("")
+}
+
+func TestTakeoverFlagsTheDayOfAResolvedRejection(t *testing.T) {
+	for name, edit := range map[string]func(*chain.Catalog){
+		"closed":   func(catalog *chain.Catalog) { catalog.Stores[0].Closed = new(getTestDay(1)) },
+		"currency": func(catalog *chain.Catalog) { catalog.Currency = "USD" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLaneStoreWithWindow(t, 4)
+			s.tradeDays(0, 2)
+			correct, sale := s.config.Catalog, newSale("rejected", 2*oneDay+10*time.Hour, 500)
+			sale.Currency = "EUR"
+			s.reviseCatalog(edit)
+			s.sendThrough(s.a, sale)
+			s.reviseCatalog(func(catalog *chain.Catalog) { catalog.Stores, catalog.Currency = correct.Stores, "" })
+			s.sendThrough(s.a, newSale("again", 2*oneDay+10*time.Hour, 500))
+			_, err := s.ResolveRejections([]string{"rejected"})
+			s.requireNoError(err)
+			s.tradeDays(3, 3)
+			s.requireGaps("")
+			s.requireUnverifiedDays("")
+			s.discardDoubts()
+			s.takeOverAt(3*oneDay + 12*time.Hour)
+			s.tradeDays(4, 5)
+			s.requireUnverifiedDays("0..2")
+		})
+	}
+}
+
+func TestOtherLanesDoNotProveTheSalesOfAnUnexpectedLane(t *testing.T) {
+	for _, c := range []chain.Lane{{ID: "c", From: new(getTestDay(3))}, {ID: "c", To: new(getTestDay(-1))}} {
+		for _, isReleased := range []bool{false, true} {
+			s := newLaneStore(t)
+			s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b"}, c)
+			s.tradeDays(0, 2)
+			version := s.GetSummary().Version
+			s.sendThrough(&testOutbox{laneID: "c", id: "c1"}, newSale("kiosk", 2*oneDay+10*time.Hour, 500))
+			s.sendHeartbeats()
+			if s.GetSummary().Version != version {
+				t.Fatal("the sale has made a version before the next release")
+			}
+			if s.restart(s.disk.CopyFiles()); isReleased { // Too few shoppers keep the sale withheld.
+				s.reportUntil(2*oneDay+13*time.Hour, s.a, s.b)
+				s.syncCentral()
+				s.discardDoubts()
+			}
+			s.takeOverAt(2*oneDay + 14*time.Hour)
+			s.reportUntil(3*oneDay-time.Minute, s.a, s.b)
+			s.requireUnverifiedDays("0..2")
+		}
+	}
+}
+
+func TestReplayedVoidIsNoGapBesideALaterOwnerOfItsOriginalID(t *testing.T) {
+	for _, reuseDay := range []time.Duration{7, 10} {
+		s := newLaneStoreWithWindow(t, 4)
+		s.tradeDays(0, 1)
+		s.sendThrough(s.a, newSale("reused", oneDay+10*time.Hour, 500))
+		s.tradeDays(2, 4)
+		s.sendThrough(s.a, newVoid("void", "reused", 4*oneDay+10*time.Hour))
+		s.tradeDays(5, reuseDay)
+		s.sendThrough(s.a, newSale("reused", reuseDay*oneDay+10*time.Hour, 700))
+		s.tradeDays(reuseDay+1, 20)
+		s.requireGaps("")
+		s.takeOverAt(20*oneDay + 12*time.Hour)
+		s.tradeDays(21, 22)
+		s.requireGaps("")
+		if cents := s.sumCentralDay(int(reuseDay))[cell.SalesCents]; cents != 4700 {
+			t.Errorf("day %d has %d cents, expected 4700", reuseDay, cents)
+		}
+	}
+}
+
+func TestTakeoverKeepsASilenceWhoseReferenceDaysAreNotReplayed(t *testing.T) {
+	const outageDay = 9
+	s := newLaneStoreWithWindow(t, 4)
+	tradeDay := func(day time.Duration) {
+		for hour := time.Duration(9); hour < 18; hour++ {
+			if sinceStart := day*oneDay + hour*time.Hour; hour == 9 || hour == 17 {
+				s.confirmInRelay(s.a, s.a, sinceStart, newSales(sinceStart.String(), 20, sinceStart)...)
+			} else if day != outageDay { // The hours of 7 shoppers are folded.
+				s.confirmInRelay(s.a, s.a, sinceStart, newSales(sinceStart.String(), 7, sinceStart)...)
+			}
+		}
+		s.reportUntil(day*oneDay+19*time.Hour, s.a, s.b)
+		s.syncCentral()
+	}
+	for day := range time.Duration(26) {
+		tradeDay(day)
+	}
+	s.requireGaps("no_transactions 9..9")
+	s.takeOverAt(25*oneDay + 20*time.Hour)
+	tradeDay(26)
+	tradeDay(27)
+	s.requireGaps("no_transactions 9..9")
+}
+
+func TestTotalsOfASalesDayEndNoGapOfALostReportedReturn(t *testing.T) {
+	s := newLaneStoreWithWindow(t, 4)
+	s.tradeDays(0, 3)
+	_, err := s.ReportRejections([]RejectedReceipt{{ID: "return", Day: getTestDay(3), OriginalID: "a33h0m0s-0"}})
+	s.requireNoError(err)
+	s.tradeDays(4, 4)
+	s.requireGaps("rejected_transactions 1..1, rejected_transactions 3..3")
+	s.takeOverAt(4*oneDay + 12*time.Hour)
+	s.closeWithTotals(1, 4000, 0, 40)
+	s.tradeDays(5, 5)
+	s.requireGaps("rejected_transactions 1..1, rejected_transactions 3..3")
+	s.sendThrough(s.a, newReturn("return", "a33h0m0s-0", 3*oneDay+10*time.Hour, 100))
+	s.closeWithTotals(3, 4000, 100, 40)
+	s.tradeDays(6, 6)
+	s.requireGaps("")
+}

@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+const refundedSaleTime = 2*oneDay + 9*time.Hour
+
+// newLaneStoreWithWindow has claimed an epoch, and has no transaction.
+func newLaneStoreWithWindow(t *testing.T, windowDays int) *laneStore {
+	s := newLaneStore(t)
+	s.config.Catalog = s.config.Catalog.Clone()
+	s.config.Catalog.CorrectionWindowDays = windowDays
+	s.restart(nil)
+	s.syncAsNewProcess()
+	return s
+}
+
+// reviseCatalog sends the next chain revision to the gateway.
+func (s *laneStore) reviseCatalog(edit func(*chain.Catalog)) {
+	s.config.Catalog = s.config.Catalog.Clone()
+	edit(s.config.Catalog)
+	s.config.Catalog.Revision++
+	s.requireNoError(s.SetCatalog(s.config.Catalog))
+}
+
+func (s *laneStore) editWindow(windowDays int) {
+	s.reviseCatalog(func(catalog *chain.Catalog) { catalog.CorrectionWindowDays = windowDays })
+}
+
+// tradeDays trades in both lanes at 09:00 of the days first to last, and syncs after each.
+func (s *laneStore) tradeDays(first, last time.Duration) {
+	s.t.Helper()
+	for day := first; day <= last; day++ {
+		s.tradeInBothLanes(day*oneDay + 9*time.Hour)
+		s.syncCentral()
+	}
+}
+
+// sendRefunds returns, or voids, 12 sales of tradeInBothLanes at 10:00 of day.
+func (s *laneStore) sendRefunds(saleTime, day time.Duration, isVoid bool) {
+	var refunds []simulate.Transaction
+	for index := range 12 {
+		id, saleID := fmt.Sprint("refund-", index), fmt.Sprint("a", saleTime, "-", index)
+		refunds = append(refunds, newReturn(id, saleID, day*oneDay+10*time.Hour, 100))
+		if refunds[index].Shopper = id; isVoid {
+			refunds[index] = newVoid(id, saleID, day*oneDay+10*time.Hour)
+		}
+	}
+	s.sendThrough(s.a, refunds...)
+}
+
+// listCentralRefunds returns the cents of the days up to last, by sale date and by return date.
+func (s *laneStore) listCentralRefunds(last time.Duration) map[cell.Day][2]int64 {
+	refunds := map[cell.Day][2]int64{}
+	for _, c := range s.central.ListCells() {
+		day, index := c.Day-getTestDay(0), slices.Index([]cell.View{cell.ViewPartition, cell.ViewRefundsPaid}, c.View)
+		if cents := refunds[day]; index >= 0 && day <= cell.Day(last) && c.Values[cell.RefundCents] != 0 {
+			cents[index] += c.Values[cell.RefundCents]
+			refunds[day] = cents
+		}
+	}
+	return refunds
+}
+
+// requireSameRefundsAfterTakeover starts a standby after lastDay, which replays under catalog.
+func (s *laneStore) requireSameRefundsAfterTakeover(catalog *chain.Catalog, lastDay time.Duration) {
+	s.t.Helper()
+	expected, current := fmt.Sprint(s.listCentralRefunds(lastDay)), s.config.Catalog
+	s.config.Catalog = catalog
+	s.replaceDisk(nil)
+	s.sendHeartbeats()
+	s.config.Catalog = current
+	s.requireNoError(s.SetCatalog(current))
+	s.syncAsNewProcess()
+	s.sendHeartbeats()
+	s.tradeDays(lastDay+1, lastDay+2)
+	if actual := fmt.Sprint(s.listCentralRefunds(lastDay + 2)); actual != expected {
+		s.t.Errorf("the refunds by day are %s, expected %s", actual, expected)
+	}
+}
+
+func TestTakeoverLinksARefundByTheWindowOfItsTime(t *testing.T) {
+	for name, history := range map[string]struct {
+		firstWindow, nextWindow int
+		editDay                 time.Duration
+		isCatalogOld            bool
+	}{
+		"lowered": {14, 7, 13, false}, "raised": {7, 14, 13, false},
+		"raised after the deletion": {7, 14, 11, false}, "standby with the old window": {14, 7, 5, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLaneStoreWithWindow(t, history.firstWindow)
+			standbyCatalog := s.config.Catalog
+			for day := range time.Duration(15) {
+				if s.tradeDays(day, day); day == 12 {
+					s.sendRefunds(refundedSaleTime, day, false)
+				} else if day == history.editDay {
+					s.editWindow(history.nextWindow)
+				}
+			}
+			if !history.isCatalogOld {
+				standbyCatalog = s.config.Catalog
+			}
+			s.requireSameRefundsAfterTakeover(standbyCatalog, 14)
+			s.requireGaps("")
+			s.requireUnverifiedDays("")
+		})
+	}
+}
+
+func TestReplayWithoutTheSalesOfALongerWindowKeepsTheirRefunds(t *testing.T) {
+	for _, isVoid := range []bool{false, true} {
+		s := newLaneStoreWithWindow(t, 30)
+		s.tradeDays(0, 16)
+		s.sendRefunds(refundedSaleTime, 16, isVoid)
+		s.tradeDays(17, 17)
+		s.editWindow(4)
+		s.tradeDays(18, 22)
+		s.requireSameRefundsAfterTakeover(s.config.Catalog, 22)
+		s.requireGaps("")
+		s.requireUnverifiedDays("")
+	}
+}
+
+func TestWindowEditsKeepTheFirstTimeOfEachRevision(t *testing.T) {
+	var edits windowEdits
+	for revision := range uint64(2 * maxWindowEditCount) {
+		first := windowEdit{Revision: revision, Since: 5, Days: 3, PreviousDays: 4, DeletedThrough: 2}
+		second := windowEdit{Revision: revision, Since: 6, Days: 3, PreviousDays: 4}
+		if !edits.addEdits(second) || !edits.addEdits(first) || edits.addEdits(second) || edits[len(edits)-1] != first {
+			t.Fatalf("the edits are %+v, expected %+v last", edits, first)
+		}
+	}
+	decoded, err := decodeVerdicts((&sharedVerdicts{WindowEdits: edits}).encodeVerdicts(200))
+	if err != nil || len(edits) != maxWindowEditCount || !slices.Equal(decoded.WindowEdits, edits) {
+		t.Errorf("%+v decodes as %+v, %v", edits, decoded.WindowEdits, err)
+	}
+}
