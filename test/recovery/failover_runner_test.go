@@ -58,6 +58,8 @@ type failoverRunner struct {
 	falselyClaimed []*transaction
 	// checkChange is nil, or a further check of each saved version.
 	checkChange func(previous, current *version)
+	// lacksOracle is set if the journal is empty, and the history checks its versions itself.
+	lacksOracle bool
 	// exceedsReplay is set once mayExceedReplay has held.
 	exceedsReplay bool
 	// written has the transactions that the writer of some saved version had received.

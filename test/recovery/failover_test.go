@@ -70,6 +70,10 @@ func (r *failoverRunner) checkWrittenVersion(m *machine, current *version) {
 		return
 	}
 	r.counters["versions"]++
+	if r.lacksOracle {
+		requireNoError(checkSums(current))
+		return
+	}
 	upperBounds := *current
 	upperBounds.finalDays = 0
 	requireNoError(cmp.Or(checkSums(current), checkTotals(&upperBounds, r.getOracle(len(r.journal)))))

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ type relayLine struct {
 	// recorded is the transaction that the line states correctly, or nil if it is malformed or misdated.
 	recorded    *transaction
 	confirmedAt time.Duration
+	// windowDays is the correction window at confirmedAt, or 0 for the default.
+	windowDays int
 	// origin is the lane that has confirmed the line, if this is a copy.
 	origin string
 }
@@ -62,8 +65,9 @@ func (o *relay) deliverBatch(m *machine, now time.Duration, maxLineCount int) {
 	for index, line := range slices.Clip(batch[:min(len(batch), maxLineCount)]) {
 		line.Number, m.received[line.recorded] = index+1, true
 		lines = append(lines, line.Line)
-		header.Confirmations = append(header.Confirmations,
-			protocol.Confirmation{Time: startTime.Add(line.confirmedAt).Unix(), WindowDays: windowDays, Origin: line.origin})
+		header.Confirmations = append(header.Confirmations, protocol.Confirmation{
+			Time: startTime.Add(line.confirmedAt).Unix(), WindowDays: cmp.Or(line.windowDays, windowDays), Origin: line.origin,
+		})
 	}
 	report := requireValue(m.gateway.IngestLane(header, lines))
 	if report.IsOutOfSequence {
