@@ -66,7 +66,8 @@ func (e *engine) pruneDeletedIDs() {
 	windowStart, byteCount := time.UnixMilli(claimTime).Add(-e.getWindow()).Unix(), 0
 	for _, hour := range slices.Backward(slices.Sorted(maps.Keys(deleted.Hashes))) {
 		end := min((hour+1)*cell.SecondsPerHour-1, e.state.DeletedThrough)
-		if byteCount += len(deleted.Hashes[hour]); end < windowStart || byteCount > maxDeletedIDBytes {
+		byteCount += len(deleted.Hashes[hour])
+		if end < windowStart || byteCount > maxDeletedIDBytes {
 			delete(deleted.Hashes, hour)
 			deleted.UnlistedThrough, e.needsCheckpoint = max(deleted.UnlistedThrough, end), true
 		}
