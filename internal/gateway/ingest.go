@@ -242,6 +242,9 @@ func (e *engine) ingestLine(
 	if isRejection(err) && (arrived.isFromLane || arrived.mayReuseID) {
 		idSuffix, err = e.judgeTakenID(&transaction, err, arrived)
 	}
+	if existing != nil && !hasDerivedID && !line.HasDerivedID && e.state.Unmarked.noteTillID(existing.ID) {
+		e.needsCheckpoint = true // The log has no record of a duplicate.
+	}
 	if existing != nil || err != nil {
 		return existing, err
 	}

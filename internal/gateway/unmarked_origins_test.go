@@ -97,6 +97,15 @@ func TestTillThatContinuesAnUnmarkedSeriesKeepsItsDaysExact(t *testing.T) {
 	}
 }
 
+func TestLateDayOfATimelySeriesIsNoUnmarkedImport(t *testing.T) {
+	s := newUpgradedStore(t, 2*oneDay, newReceipts("T%.0s%d"), newSale("T20", 2*oneDay+8*time.Hour, 100))
+	s.sendForCodes(false, newVoid("V1", "NO-RECEIPT", 2*oneDay+8*time.Hour))
+	s.settle()
+	if s.isFlagged(1) {
+		t.Error("day 1 is flagged, although a till has posted its series on day 2")
+	}
+}
+
 func TestNightlyUploadOfRandomIDsIsNoUnmarkedImport(t *testing.T) {
 	sales := newReceipts("%.0sa1b%dc")
 	sales[0].ID = "ab123456"

@@ -56,7 +56,8 @@ type unmarkedSeries struct {
 	ImportableDays daySet `json:"importable_days,omitempty"`
 	// WatchableDays have no other id of the series, which is dated.
 	WatchableDays daySet `json:"watchable_days,omitempty"`
-	// IsContinued is set once a till has sent an id of the series.
+	// IsContinued is set once a till has sent an id of the series. Before the upgrade, a day of mostly timely, undated
+	// ids shows that.
 	IsContinued bool `json:"is_continued,omitempty"`
 }
 
@@ -84,13 +85,18 @@ func (u *unmarkedRecords) mayBeImported(r *link.Record, day cell.Day) bool {
 	return spelling.isDerivable && series != nil && series.ImportableDays.contains(day)
 }
 
-func (u *unmarkedRecords) noteTillID(id string) {
+// noteTillID follows a till's transaction with id, new or repeated, and reports whether it has changed u.
+func (u *unmarkedRecords) noteTillID(id string) bool {
 	if len(u.Series) == 0 {
-		return
+		return false
 	}
-	if spelling := getIDSpelling(id); spelling.isNumbered && u.Series[spelling.series] != nil {
-		u.Series[spelling.series].IsContinued = true
+	spelling := getIDSpelling(id)
+	series := u.Series[spelling.series]
+	if !spelling.isNumbered || series == nil || series.IsContinued {
+		return false
 	}
+	series.IsContinued = true
+	return true
 }
 
 // selectDays returns the days of the series that are not of the source of refund, and in which the id that it names
@@ -172,6 +178,11 @@ func (e *engine) classifyUnmarkedSeries(positions txlog.Range) (map[string]*unma
 		}
 		if isWatchable {
 			series.WatchableDays.add(key.day, key.day)
+		}
+	}
+	for key, count := range counts { // An import is late, and only a dated series is taken for a watcher's.
+		if series := classified[key.series]; series != nil && key.isNumbered && !isDatedSeries(key.series) {
+			series.IsContinued = series.IsContinued || 2*lateCounts[key] < count
 		}
 	}
 	return classified, err

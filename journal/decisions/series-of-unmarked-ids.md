@@ -13,6 +13,7 @@ Records of 0.5.0 have no [origin](derived-ids.md). A refund flagged their days b
 | **Compare series** | Built. A series is a lane of dated ids, or the text before a number. The upgrade notes the days on which an import or a watcher can have written each. A refund flags them unless it has or names an id of that series, or a till has continued it since. |
 
 The first version compared a till's new sales with the late records of its own series, and made a replay's equal sales conflicts. Within one series, the ids now decide.
+It also flagged a recorded directory whose till had replayed its journal. An undated series with a day of mostly timely records is now a till's from the upgrade on. That directory had no such day, so a till's duplicate continues a series too.
 
 ## Costs and what remains
 
