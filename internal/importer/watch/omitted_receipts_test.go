@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -30,12 +31,12 @@ func TestRollingExportRepeatsNoOmittedReceipt(t *testing.T) {
 			f.clockLead.Store(int64(age))
 			f.appendText("export", header+formatRows(1, 2, 3, 4))
 			f.startWatcher()
-			f.requireSaved(2*dayEndMargin, "", true)
+			f.requireSaved(idleTimeout, "", true)
 			for _, numbers := range [][]int{{2, 3, 4}, {3, 4}, {4}} {
 				f.clockLead.Add(int64(20 * oneDay))
 				f.requireSaved(0, "", true)
-				f.writeText("export", header+formatRows(numbers...))
-				f.requireSaved(2*dayEndMargin, "", true)
+				f.writeText(fmt.Sprint("export", numbers[0]), header+formatRows(numbers...))
+				f.requireSaved(idleTimeout, "", true)
 			}
 			f.clockLead.Add(int64(100 * oneDay))
 			f.requireSaved(0, "", true)

@@ -28,10 +28,10 @@ func TestExportWithARenamedLaneSavesNoReceiptAgain(t *testing.T) {
 			runFixture(t, func(f *fixture) {
 				f.appendText("export", header+formatRows(numbers[0]...))
 				f.startWatcher()
-				f.requireGaps(2 * dayEndMargin)
-				for range 2 {
-					f.writeText("export", header+strings.ReplaceAll(formatLaneRows("POS01", numbers[1]...), ":07,", seconds+","))
-					f.requireGaps(2*dayEndMargin, 0)
+				f.requireGaps(2 * idleTimeout)
+				for _, name := range []string{"second", "third"} {
+					f.writeText(name, header+strings.ReplaceAll(formatLaneRows("POS01", numbers[1]...), ":07,", seconds+","))
+					f.requireGaps(2*idleTimeout, 0)
 				}
 				if len(f.saved) != len(numbers[1])+1 {
 					t.Errorf("saved %q, expected each of %d once, and one gap", f.saved, numbers[1])
