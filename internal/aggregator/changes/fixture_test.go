@@ -166,7 +166,8 @@ func (f *fixture) publishCells(code int, changes map[cell.Key]cell.Values) {
 	}
 	for _, block := range delta.Blocks { // An expired day takes no patch.
 		day := cell.Day(block.Day)
-		if _, block.Replace = f.GetSnapshot(chain.ShardCode(code)).FindExpiredDay(day, day); block.Replace {
+		_, block.Replace = f.GetSnapshot(chain.ShardCode(code)).FindExpiredDay(day, day)
+		if block.Replace {
 			isOtherDay := func(c cell.Cell) bool { return c.Day != day }
 			block.Cells = cell.AppendRows(nil, slices.DeleteFunc(sortCells(store.cells), isOtherDay))
 		}

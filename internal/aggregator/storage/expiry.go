@@ -85,7 +85,8 @@ func (db *DB) ExpireStoreDays(expired map[chain.ShardCode]StoreDays) error {
 			if err != nil {
 				return err
 			}
-			if stores = stores.Intersect(storeDays[day]); stores.Count() > 0 {
+			stores = stores.Intersect(storeDays[day])
+			if stores.Count() > 0 {
 				if requested[shard] == nil {
 					requested[shard] = StoreDays{}
 				}

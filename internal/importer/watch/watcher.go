@@ -169,7 +169,8 @@ func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore 
 		return false, errors.New("no gateway has confirmed the relay's clock")
 	}
 	w.Options.Catalog = catalog
-	if w.settings, err = mapping.NewSettings(catalog, w.Options.Mapping); err != nil {
+	w.settings, err = mapping.NewSettings(catalog, w.Options.Mapping)
+	if err != nil {
 		return false, err
 	}
 	hasMore, err = w.advanceFiles(ctx)
@@ -183,148 +184,6 @@ func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore 
 			w.state.StoreTime)
 	}
 	return hasMore && err == nil, err
-}
-
-// applyListing brings the records up to current, and accounts for the content that has gone since the last.
-func (w *Watcher) applyListing(current listing) {
-	if w.state.IsTimeUnknown && !current.IsTimeUnknown {
-		w.endUnknownTime(current.StoreTime)
-	}
-	lastSeenAt, latestWrittenAt := w.state.SystemTime, time.Time{}
-	w.previousListingTime, w.state.observation, w.listedAt = w.state.StoreTime, current.observation, current.listedAt
-	w.markers = markerIndex{}
-	for _, lost := range w.losses {
-		w.markers.addMarkers(lost.markers, lost.owner)
-	}
-	hasOtherNames, isNameInUse, wasNameInUse := false, map[string]bool{}, map[string]bool{}
-	for _, file := range w.files {
-		wasNameInUse[file.Status.Name] = true
-	}
-	for id, listed := range current.files {
-		isNameInUse[listed.Name] = isNameInUse[listed.Name] || listed.isPresent
-		if w.files[id] == nil {
-			w.addFile(id, listed, !wasNameInUse[listed.Name])
-		}
-		file := w.files[id]
-		hasOtherNames = hasOtherNames || file.Status.Name != listed.Name ||
-			file.listed.isPresent != listed.isPresent || file.Path != listed.path
-		if file.WrittenAt.After(latestWrittenAt) {
-			latestWrittenAt = file.WrittenAt
-		}
-	}
-	for id, listed := range current.files {
-		file := w.files[id]
-		hasLeft := file.listed.isPresent && !listed.isPresent && !isNameInUse[listed.Name]
-		if hasLeft && listed.Size > 0 && !file.ListedAt.IsZero() {
-			residence := max(current.SystemTime.Sub(file.ListedAt), pollInterval)
-			w.state.MinResidence = min(cmp.Or(w.state.MinResidence, residence), residence)
-		}
-		if !listed.isPresent && listed.handle == nil &&
-			(file.isSuperseded(lastSeenAt, latestWrittenAt) || file.isAbandoned(current.files)) {
-			w.lister.releaseFile(id, listed.fileStatus)
-			w.forgetFile(file)
-			continue
-		}
-		file.isInterrupted = current.isInterrupted || file.isInterrupted && !file.Unread.isEmpty()
-		w.markers.addMarkers(file.Markers, file)
-		w.applyStatus(file, current.files)
-	}
-	for name := range w.legacyAnnotations {
-		w.obsoleteAnnotations[name] = true
-	}
-	clear(w.legacyAnnotations)
-	hasOtherNames = hasOtherNames || w.hadOtherNames
-	w.hadOtherNames = hasOtherNames && current.IsTimeUnknown
-	w.checkUnobservedTime(current.unobservedTime, hasOtherNames)
-}
-
-// endUnknownTime extends the periods that listings of an unknown time have ended to now, the first known one.
-func (w *Watcher) endUnknownTime(now time.Time) {
-	assumed := w.state.StoreTime
-	extendPeriod := func(p *period) bool {
-		if p.isEmpty() || p.Last.Before(assumed) {
-			return false
-		}
-		*p = period{p.include(now).First, now.UTC()}
-		return true
-	}
-	for index := range w.losses {
-		extendPeriod(&w.losses[index].period)
-	}
-	for _, file := range w.files {
-		file.isChanged = extendPeriod(&file.Unread) || file.isChanged
-		file.isChanged = extendPeriod(&file.Suspected) || file.isChanged
-	}
-	w.state.StoreTime = period{}.include(assumed, now).First
-}
-
-func (w *Watcher) addFile(id fileID, listed listedFile, hasNewName bool) {
-	file := &watchedFile{id: id, listed: listed, isNew: true, isChanged: true}
-	file.listed.isPresent = true
-	if hasNewName && !w.previousListingTime.IsZero() {
-		file.namedAt = w.listedAt
-	}
-	if !w.previousListingTime.IsZero() {
-		file.ListedAt = w.state.SystemTime
-	} else if len(w.legacyAnnotations) == 0 {
-		file.InitialEnd = -1
-	}
-	w.files[id] = file
-	delete(w.obsoleteAnnotations, file.getAnnotationName())
-}
-
-func (w *Watcher) applyStatus(file *watchedFile, listedFiles map[fileID]listedFile) {
-	listed, previous, wasRead := listedFiles[file.id], file.Status, file.Unread.isEmpty()
-	hasMoved := previous.Name != "" && previous.Name != listed.Name || file.listed.isPresent != listed.isPresent
-	isGone := !listed.isPresent && listed.handle == nil
-	if wasRead {
-		file.idleTime = w.state.SystemTime.Sub(file.WrittenAt)
-	}
-	file.Status, file.listed, file.IsRotated = listed.fileStatus, listed, file.IsRotated || hasMoved
-	file.Path, file.isChanged = listed.path, file.isChanged || file.Path != listed.path
-	if previous == file.Status && !isGone && listed.overwritten == nil {
-		return
-	}
-	hasContent := func(status fileStatus) bool {
-		return status.Size == previous.Size && status.ModifiedAt == previous.ModifiedAt &&
-			status.HeadHash == previous.HeadHash
-	}
-	if !hasContent(file.Status) {
-		file.WrittenAt = w.state.SystemTime
-		if file.Position.End == 0 && file.Position.InheritedHeader != nil {
-			file.headerlessWriteAt = file.WrittenAt
-		}
-	}
-	if file.IsArchived {
-		file.IsWrittenOutside = file.IsWrittenOutside || !hasContent(file.Status)
-		file.IsArchived, file.lacksAnnotation, file.isChanged = false, false, true
-		delete(w.obsoleteAnnotations, file.getAnnotationName())
-	}
-	file.Unread, file.isDeferred = file.Unread.include(w.previousListingTime, w.state.StoreTime), true
-	file.IsFinished, file.isChanged = file.IsFinished && hasContent(file.Status), file.isChanged || hasMoved
-	if previous.Name == "" && len(w.legacyAnnotations) > 0 && listed.overwritten == nil {
-		w.adoptLegacyProgress(file)
-	}
-	for _, status := range listed.overwritten {
-		// A POSLog file without a transaction has only tags, which its first transaction can overwrite.
-		if isRead := wasRead && hasContent(status); !isRead || file.Position.End > 0 || !file.Unreadable.isEmpty() {
-			w.loseContent(file, status, isRead)
-			wasRead = false
-		}
-	}
-	if listed.overwritten == nil && file.mayHaveLostUnlistedContent(previous, wasRead) {
-		w.loseUnlistedContent(file, listedFiles)
-	}
-	if isGone {
-		w.loseContent(file, file.Status, wasRead && hasContent(file.Status))
-		w.lister.releaseFile(file.id, file.Status) // A file that has returned is read as a new one.
-		w.forgetFile(file)
-	}
-}
-
-func (w *Watcher) forgetFile(file *watchedFile) {
-	delete(w.files, file.id)
-	w.obsoleteAnnotations[file.getAnnotationName()] = true
 }
 
 // listInOrder puts a rotated file before its successor, so that a sale precedes its void, and an original its copy.
