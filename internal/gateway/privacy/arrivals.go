@@ -24,6 +24,7 @@ type arrivalQueue struct {
 	// cancellableSales lists, ascending, the sequences of the sales that are certain to stay unreleased.
 	cancellableSales    []uint64
 	initialPendingCount int
+	reserve             deferredReserve
 }
 
 // DeferArrivals lets transactions arrive during a run or a snapshot. Until ApplyArrivals, one goroutine may call
@@ -42,6 +43,7 @@ func (b *Buffer) DeferArrivals(options *RunOptions) {
 			queue.cancellableSales = append(queue.cancellableSales, sale.sequence)
 		}
 	}
+	queue.reserve = b.newDeferredReserve(planned)
 	b.deferred = queue
 }
 
@@ -60,15 +62,19 @@ func (b *Buffer) receiveArrival(added arrival) {
 		return
 	}
 	queue.arrivals = append(queue.arrivals, added)
-	if added.kind == saleArrival {
+	switch added.kind {
+	case saleArrival:
 		queue.cancellableSales = append(queue.cancellableSales, added.sequence)
+	case cancellationArrival:
+		queue.reserve.removeSale(added.sequence)
+	case returnArrival:
 	}
 }
 
 func (b *Buffer) canCancel(sequence uint64) bool {
 	if b.deferred != nil {
 		_, found := slices.BinarySearch(b.deferred.cancellableSales, sequence)
-		return found
+		return found && !b.deferred.reserve.needsSale(sequence)
 	}
 	index, isPending := b.findSale(sequence)
 	return isPending && !b.cancelledSales[sequence] && !b.sales[index].isPartlyReleased &&

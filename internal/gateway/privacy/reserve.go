@@ -46,6 +46,51 @@ func (b *Buffer) isNeededInReserve(sale *entry) bool {
 	return isBuyer && len(buyers) == b.catalog.Privacy.MinShoppers && cents == sale.sumCents()
 }
 
+// deferredReserve stands for reserveBuyers during DeferArrivals. It counts each cancellation as the loss of a buyer.
+type deferredReserve struct {
+	// saleDays has the day of each sale, by sequence, that a reserve may need.
+	saleDays map[uint64]cell.Day
+	// spareCounts has the buyers of each day above k.
+	spareCounts map[cell.Day]int
+}
+
+// newDeferredReserve precedes planned, which may be nil. A run can leave the open hour of a day as its only reserve.
+func (b *Buffer) newDeferredReserve(planned *run) deferredReserve {
+	reserve := deferredReserve{map[uint64]cell.Day{}, map[cell.Day]int{}}
+	isOpen := func(sale *entry) bool { return planned == nil || !planned.isHourClosed(sale.hour) }
+	buyers := map[cell.Day]map[basket.Shopper]bool{}
+	for day := range b.reserveBuyers {
+		buyers[day] = map[basket.Shopper]bool{}
+	}
+	for index := range b.sales {
+		if sale := &b.sales[index]; buyers[sale.day] == nil && !isOpen(sale) {
+			buyers[sale.day] = map[basket.Shopper]bool{}
+		}
+	}
+	for index := range b.sales {
+		sale := &b.sales[index]
+		buyer := b.resolveShopper(sale.shopper, sale.sequence)
+		if buyers[sale.day] != nil && isOpen(sale) && buyer != basket.Anonymous && sale.sumCents() != 0 {
+			buyers[sale.day][buyer], reserve.saleDays[sale.sequence] = true, sale.day
+		}
+	}
+	for day, dayBuyers := range buyers {
+		reserve.spareCounts[day] = len(dayBuyers) - b.catalog.Privacy.MinShoppers
+	}
+	return reserve
+}
+
+func (r deferredReserve) needsSale(sequence uint64) bool {
+	day, found := r.saleDays[sequence]
+	return found && r.spareCounts[day] <= 0
+}
+
+func (r deferredReserve) removeSale(sequence uint64) {
+	if day, found := r.saleDays[sequence]; found {
+		r.spareCounts[day]--
+	}
+}
+
 func (e *entry) sumCents() (cents int64) {
 	for _, l := range e.lines {
 		cents += l.Cents
