@@ -163,6 +163,7 @@ func (l *rejectedList) updateEntry(own, failed RejectedEntry, windowDays int) {
 	own.Code, own.Message, own.OriginalID = failed.Code, failed.Message, cmp.Or(own.OriginalID, failed.OriginalID)
 	if becomesGap {
 		own.Day, own.OtherDay, own.HidesNoAmount = failed.Day, failed.OtherDay, false
+		own.ReceiptID = failed.ReceiptID // Without it, an adoption takes own for a void that lacks only its original.
 	}
 	l.numberEntry(own, windowDays)
 }

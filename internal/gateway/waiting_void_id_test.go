@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestWaitingVoidWithAReusedIDTakesEffect(t *testing.T) {
@@ -36,5 +39,24 @@ func TestWaitingVoidTakesEffectAfterAnEarlierOwnerOfItsID(t *testing.T) {
 	s.requireNoError(err)
 	if totals := s.getRecorded(); totals.SalesCents-totals.RefundCents != 500 || len(entries) > 0 {
 		t.Errorf("the net sales are %d cents, expected 500; rejected: %+v", totals.SalesCents-totals.RefundCents, entries)
+	}
+}
+
+// The replay precedes the adoption. An earlier void that names its id makes the retry of the void fail.
+func TestAdoptionHidesNoVoidWhoseRetryHasFailed(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.a.lines = append(s.a.lines, newSale("sale", voidedSaleTime, 700))
+	s.tradeInBothLanes(voidedSaleTime)
+	s.b.lines = append(s.b.lines, newVoid("void", "sale", oneDay+15*time.Hour))
+	s.tradeInBothLanes(2*oneDay + 9*time.Hour)
+	s.syncAsNewProcess()
+	s.a.lines = slices.Insert(s.a.lines, 0, newVoidWithLines("earlier", "void", 9*time.Hour, 700))
+	s.replaceDisk(nil)
+	s.sendThrough(s.b)
+	s.sendThrough(s.a)
+	s.syncAsNewProcess()
+	s.reportUntil(2*oneDay+12*time.Hour, s.a, s.b)
+	if !s.engine.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(getTestDay(1)) {
+		t.Errorf("the gaps are %q, expected the rejection of the void of day 1", s.formatGaps())
 	}
 }
