@@ -40,8 +40,8 @@ func (e *engine) findReuseSuffix(transaction *pos.Transaction) (string, error) {
 		return "", err
 	}
 	voids, err := e.links.FindVoidRecords(transaction.ID)
-	first, last := transaction.Time.Add(-maxFutureTime).Unix(), transaction.Time.Add(e.getWindow()).Unix()
-	if err != nil || slices.ContainsFunc(voids, func(r *link.Record) bool { return first <= r.Time && r.Time <= last }) {
+	first := transaction.Time.Add(-maxFutureTime).Unix()
+	if err != nil || slices.ContainsFunc(voids, func(r *link.Record) bool { return first <= r.Time && isNear(r) }) {
 		return "", err
 	}
 	return e.formatReuseSuffix(transaction.Time.Unix()), nil

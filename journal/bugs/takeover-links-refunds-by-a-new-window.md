@@ -5,4 +5,6 @@
 - **Cause.** The links, and the test for an original before the replay, used the current window. That test also ignored that a void finds its original for a day longer, which needs no edit.
 - **Fix.** The outboxes keep the edits, and a refund has the window of its own time. An edit records what had been deleted, since a raised window cannot reach that. See [the rule](../decisions/replay-changes-no-settled-day.md).
   A gateway notes an edit only once it has claimed an epoch: a standby gets every old edit at its takeover, and would date them then.
-- **Test.** `gateway.TestTakeoverLinksARefundByTheWindowOfItsTime`, `TestReplayWithoutTheSalesOfALongerWindowKeepsTheirRefunds`, `TestVoidOfASaleOnTheDayBeforeTheReplayKeepsItsRefund`, `TestReplayThatDiffersFromASettledDayFlagsItAndMovesNoRefund`.
+- **One more place** showed in 1 of 600 new random histories, as a flag of a settled day. An old disk had a void, and a replay saved its sale under a reuse suffix, since the void was outside the lowered window. So the void took effect twice.
+  A first guess, that the day lacked the sales of its refunds, changed nothing.
+- **Test.** `recovery.TestOldDiskAppliesNoVoidTwiceAfterALoweredWindow`, `gateway.TestTakeoverLinksARefundByTheWindowOfItsTime`, `TestReplayWithoutTheSalesOfALongerWindowKeepsTheirRefunds`, `TestVoidOfASaleOnTheDayBeforeTheReplayKeepsItsRefund`, `TestReplayThatDiffersFromASettledDayFlagsItAndMovesNoRefund`.

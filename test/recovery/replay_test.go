@@ -60,6 +60,12 @@ func TestRandomTakeoversChangeNoExactDay(t *testing.T) {
 	})
 }
 
+func TestOldDiskAppliesNoVoidTwiceAfterALoweredWindow(t *testing.T) {
+	if err := newReplayRunner(5574, nil).runHistory(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // newReplayRunner gives every third history only ordinary inputs.
 func newReplayRunner(seed uint64, trace io.Writer) *replayRunner {
 	r := &replayRunner{doubtRunner: newDoubtRunner(seed, trace)}
