@@ -70,6 +70,10 @@ func (e *engine) saveRejection(
 		return false
 	}
 	entry := e.buildEntry(line, rejected, arrived)
+	isReplayed := arrived.isFromLane || resubmitted != nil && resubmitted.HidesNoAmount && !arrived.isResubmitted
+	if isReplayed && entry.isWaitingVoid() && e.wasVoidSettled(entry.Day) {
+		entry.HidesNoAmount = true
+	}
 	if rejected.conflictTime != 0 {
 		e.rejected.addMalformedConflict(conflictTime{link.HashID(line.ID), rejected.conflictTime, arrived.now.Unix()})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // No outbox has an edit that 0.5.0 has applied.
@@ -79,7 +80,8 @@ func TestOtherLanesDoNotProveTheSalesOfAnUnexpectedLane(t *testing.T) {
 			if s.GetSummary().Version != version {
 				t.Fatal("the sale has made a version before the next release")
 			}
-			if s.restart(s.disk.CopyFiles()); isReleased { // Too few shoppers keep the sale withheld.
+			s.restart(s.disk.CopyFiles())
+			if isReleased { // Too few shoppers keep the sale withheld.
 				s.reportUntil(2*oneDay+13*time.Hour, s.a, s.b)
 				s.syncCentral()
 				s.discardDoubts()
@@ -150,4 +152,40 @@ func TestTotalsOfASalesDayEndNoGapOfALostReportedReturn(t *testing.T) {
 	s.closeWithTotals(3, 4000, 100, 40)
 	s.tradeDays(6, 6)
 	s.requireGaps("")
+}
+
+func TestReplayedVoidIsNoGapBesideAnOriginalThatWasDeleted(t *testing.T) {
+	for _, replaysFirst := range []bool{false, true} {
+		for _, isSameLane := range []bool{false, true} {
+			s := newLaneStoreWithWindow(t, 4)
+			s.tradeDays(0, 8)
+			saleID := map[bool]string{true: "a33h0m0s-0", false: "b33h0m0s-0"}[isSameLane]
+			s.sendThrough(s.a, newVoid("void", saleID, 8*oneDay+10*time.Hour))
+			s.tradeDays(9, 15)
+			s.requireGaps("")
+			s.replaceDisk(nil)
+			if replaysFirst {
+				s.sendHeartbeats()
+			}
+			s.syncAsNewProcess()
+			s.tradeDays(16, 17)
+			s.requireGaps("")
+			s.requireUnverifiedDays("")
+		}
+	}
+}
+
+func TestTakeoverAppliesNoVoidThatHadLackedItsDeletedSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the refunds by day are map\[1970-01-06:\[1200 1200\]\], expected map\[\]`) {
+		return
+	}
+	s := newLaneStoreWithWindow(t, 4)
+	s.tradeDays(0, 1)
+	s.reportUntil(2*oneDay+time.Hour, s.a, s.b) // It ends the log segment of day 1.
+	s.tradeDays(2, 5)
+	s.reportUntil(5*oneDay+13*time.Hour, s.a, s.b)
+	s.sendRefunds(oneDay+9*time.Hour, 5, true)
+	s.tradeDays(6, 7)
+	s.requireGaps("")
+	s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
 }

@@ -243,6 +243,18 @@ func (e *engine) wasSettled(line *pos.Line, arrived *arrival) bool {
 		e.state.Lanes.SettledDays.contains(e.getDay(line.Time.Unix()))
 }
 
+// isWindowJudged reports whether that writer had every line of day that a lane has confirmed within the window.
+func (e *engine) isWindowJudged(day cell.Day) bool {
+	window := daySet{{First: day, Last: day + cell.Day(e.getWindowDaysOn(day)) + 1}}
+	return len(window.subtract(e.state.Lanes.Judged.Days)) == 0
+}
+
+// wasVoidSettled is wasSettled for a void of day, whose retry has no confirmation. A replay can bring it with another
+// owner of its original's id than that writer had: one that was deleted, or a later one.
+func (e *engine) wasVoidSettled(day cell.Day) bool {
+	return e.state.Lanes.SettledDays.contains(day) && e.isWindowJudged(day)
+}
+
 // limitPossibleDays removes the possible days of entry that that writer has ruled out, by control totals that this disk
 // lacks. It reports whether there were any.
 func (e *engine) limitPossibleDays(entry *RejectedEntry) bool {
@@ -278,8 +290,8 @@ func (e *engine) adoptVerdicts(adopted *summaryBuilder) {
 	e.state.Lanes.Judged = judged
 	for index := range e.rejected.Entries { // See wasVoidApplied.
 		entry := &e.rejected.Entries[index]
-		hasLaterOwner := entry.Day < min(entry.OtherDay, adopted.revisableSince) // See isLaterOwner.
-		lacksOriginal := entry.isWaitingVoid() && (entry.ReceiptID == "" || hasLaterOwner)
+		isSettled := entry.Day < adopted.revisableSince && !e.hasOutsideSource(entry.Day) && e.isWindowJudged(entry.Day)
+		lacksOriginal := entry.isWaitingVoid() && (entry.ReceiptID == "" || isSettled)
 		if lacksOriginal && !entry.HidesNoAmount && entry.Day < e.getDay(judged.Through) &&
 			judged.Days.contains(entry.Day) && !judged.RejectedDays.contains(entry.Day) {
 			entry.HidesNoAmount, e.rejected.needsSnapshot = true, true

@@ -58,7 +58,7 @@ func (e *engine) checkVoid(added *link.Record) error {
 // original brings both the void and that later transaction. A gateway that had the original has listed no gap.
 func (e *engine) isLaterOwner(original, void *link.Record) bool {
 	return link.PrecedesOriginal(void, original) && e.hasLanes(void.Day) && e.wasVoidApplied(void.Day) &&
-		(!e.mayBeSameTransaction(original, time.Unix(void.Time, 0)) || e.state.Lanes.SettledDays.contains(void.Day))
+		(!e.mayBeSameTransaction(original, time.Unix(void.Time, 0)) || e.wasVoidSettled(void.Day))
 }
 
 // wasVoidApplied reports whether the adopted cells have the effect of each replayed void of day. A replay can begin

@@ -50,7 +50,8 @@ func (s *laneStore) sendRefunds(saleTime, day time.Duration, isVoid bool) {
 	for index := range 12 {
 		id, saleID := fmt.Sprint("refund-", index), fmt.Sprint("a", saleTime, "-", index)
 		refunds = append(refunds, newReturn(id, saleID, day*oneDay+10*time.Hour, 100))
-		if refunds[index].Shopper = id; isVoid {
+		refunds[index].Shopper = id
+		if isVoid {
 			refunds[index] = newVoid(id, saleID, day*oneDay+10*time.Hour)
 		}
 	}
@@ -100,9 +101,11 @@ func TestTakeoverLinksARefundByTheWindowOfItsTime(t *testing.T) {
 			s := newLaneStoreWithWindow(t, history.firstWindow)
 			standbyCatalog := s.config.Catalog
 			for day := range time.Duration(15) {
-				if s.tradeDays(day, day); day == 12 {
+				s.tradeDays(day, day)
+				switch day {
+				case 12:
 					s.sendRefunds(refundedSaleTime, day, false)
-				} else if day == history.editDay {
+				case history.editDay:
 					s.editWindow(history.nextWindow)
 				}
 			}

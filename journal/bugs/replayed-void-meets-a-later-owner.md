@@ -8,4 +8,5 @@
   The age also needs an adoption: without one, such a void is misdated, and `TestLaterOwnerOfItsIDResolvesNoReplayedRejection` requires its gap.
 - **A second case** showed in 8 of 600 random histories. An old disk has a void and has deleted its sale, and a replay brings the id's next owner before that sale, which is then a `conflict`.
   A relay's conflict that the lost gateway had judged, on a settled day, now counts as a duplicate.
-- **Test.** `gateway.TestReplayedVoidIsNoGapBesideALaterOwnerOfItsOriginalID`, `recovery.TestRandomTakeoversChangeNoExactDay`.
+- **A third case** showed in the tester's comparison of two stores: a void whose original had been deleted meets it again, over a window earlier. On a settled day, no waiting void is a gap now.
+- **Test.** `gateway.TestReplayedVoidIsNoGapBesideAnOriginalThatWasDeleted`, `gateway.TestReplayedVoidIsNoGapBesideALaterOwnerOfItsOriginalID`, `recovery.TestRandomTakeoversChangeNoExactDay`.

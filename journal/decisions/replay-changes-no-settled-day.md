@@ -25,6 +25,7 @@ It cannot replace the others: on a day of the correction window, a difference is
 **Costs.** After a takeover, a day of the window with such a rejection needs control totals, and keeps the earlier days of the window unverified until then. If the replay saves the rejected line, no totals agree, and the day stays flagged with that amount.
 A store with lanes applies an edit of the window only to refunds that are dated after it. The outboxes keep the last 8 edits, in about 13 bytes each.
 
-**Left open.** A void whose original was deleted before it arrived has no effect, and a replay applies it. If the void's day is still in the window, that cannot be told from a lost void, so the day's refunds paid rise to the tills' figure without a flag.
+**Left open.** [A void of a deleted sale](../bugs/takeover-applies-a-void-of-a-deleted-sale.md), while its own day is not settled.
 
 **Test.** `recovery.TestRandomTakeoversChangeNoExactDay` compares the versions before and after two clean takeovers, in histories of up to 56 days. Before the fixes 77 of 150 seeds failed.
+In the tester's comparison with a store without faults, the four histories with different exact figures now have none. A history with a conflict every few days and three takeovers fell from 26 exact days of 30 to 7, since it sends no totals.
