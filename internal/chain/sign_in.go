@@ -40,6 +40,10 @@ type UserRevocation struct {
 	Time time.Time `json:"time"`
 }
 
+// UnlistedSubjects is the User of a revocation that stands for the unknown subjects of the name that is revoked at the
+// same Time. No real revocation has a leading space.
+const UnlistedSubjects = " unlisted subjects"
+
 // UserRevocationDigest is a UserRevocation without the name, for a header, which every gateway holds.
 type UserRevocationDigest struct {
 	Digest          string `json:"digest"`

@@ -25,6 +25,9 @@ func (o *Operator) RevokeUser(ctx context.Context, user string) error {
 	// Only the user data links a name with its subjects, and unlike a revocation it returns to a backup.
 	var reply struct{ Subjects []string }
 	listErr := o.callAny(ctx, http.MethodPost, subjectsPath, map[string]string{"user": user}, &reply)
+	if listErr != nil {
+		reply.Subjects = []string{chain.UnlistedSubjects}
+	}
 	err := o.editCatalog(ctx, func(next *chain.Catalog) error {
 		if next.SignIn == nil {
 			return errors.New("the chain has no sign_in section; for a token, use storesum cluster revoke-token")
@@ -36,8 +39,8 @@ func (o *Operator) RevokeUser(ctx context.Context, user string) error {
 		return nil
 	})
 	if err == nil && listErr != nil {
-		return fmt.Errorf("%q is revoked, but no aggregator has listed her subjects, so a restore from an earlier backup "+
-			"could readmit her tokens that lack this name; run the command again: %w", user, listErr)
+		return fmt.Errorf("%q is revoked, but no aggregator has listed her subjects, so every user's earlier sessions "+
+			"and tokens are refused while the aggregators know no subject of this name; run the command again: %w", user, listErr)
 	}
 	return err
 }

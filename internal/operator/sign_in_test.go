@@ -37,7 +37,7 @@ func TestRevokingANameRevokesItsSubjects(t *testing.T) {
 		}
 		expected := []string{"mia@example.com", "subject-1", "subject-2"}
 		if !canListSubjects {
-			expected = expected[:1]
+			expected = []string{"mia@example.com", chain.UnlistedSubjects}
 		}
 		if !slices.Equal(revoked, expected) {
 			t.Errorf("the revoked users are %q, expected %q; the output is %q", revoked, expected, m.output.String())

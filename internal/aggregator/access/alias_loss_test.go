@@ -8,16 +8,12 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/signin"
 	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRevocationOfANameOutlastsTheUserData(t *testing.T) { checkRevocationAcrossLoss(t, true) }
 
 // operator.RevokeUser writes such a revocation, and fails, if no aggregator lists the subjects.
 func TestRevocationWithoutSubjectsOutlastsTheUserData(t *testing.T) {
-	if knownbug.ExpectFailure(t, "a token without a name after the loss") {
-		return
-	}
 	checkRevocationAcrossLoss(t, false)
 }
 
@@ -26,18 +22,19 @@ func checkRevocationAcrossLoss(t *testing.T, revokesSubjects bool) {
 	session, err := p.signIn(acceptCode)
 	p.requireNoError(err)
 	p.expectAccess("her session", session.Token, true)
-	revised := *p.catalog
-	revised.RevokedUsers = []chain.UserRevocation{{User: "Mia@example.com", Time: time.Now()}}
+	revised, now := *p.catalog, time.Now()
+	revised.RevokedUsers = []chain.UserRevocation{{User: "Mia@example.com", Time: now}}
 	subjects, err := p.tokens.SignIn.ListSubjects(revised.ListUserDigests()[0].Digest)
 	p.requireNoError(err)
 	if !revokesSubjects {
-		subjects = nil
+		subjects = []string{chain.UnlistedSubjects}
 	}
 	for _, subject := range subjects { // As in operator.RevokeUser.
-		revised.RevokedUsers = append(revised.RevokedUsers, chain.UserRevocation{User: subject, Time: time.Now()})
+		revised.RevokedUsers = append(revised.RevokedUsers, chain.UserRevocation{User: subject, Time: now})
 	}
 	p.catalog = &revised
 	p.expectAccess("a token without a name", p.signToken(nil), false)
+	p.expectAccess("another subject's token", p.signToken(map[string]any{"sub": "other"}), true)
 
 	emptyTable, err := userdata.Open(soleNode{catalog: p.catalog}, t.TempDir(), slog.Default())
 	p.requireNoError(err)

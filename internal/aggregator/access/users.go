@@ -70,9 +70,16 @@ func newUserPrincipal(index *tokenIndex, identity *signin.Identity) *Principal {
 	} else {
 		principal.denial = refusal.New(refusal.Forbidden, "user %q is in none of the groups of sign_in.groups", identity.Name)
 	}
-	for _, revoked := range slices.Concat(catalog.ListUserDigests(), catalog.RevokedUserDigests, index.revocations.Users) {
-		if !identity.IssueTime.After(time.Unix(0, revoked.UnixNanoseconds)) {
-			principal.revokedNames = append(principal.revokedNames, revoked.Digest)
+	revocations := slices.Concat(catalog.ListUserDigests(), catalog.RevokedUserDigests, index.revocations.Users)
+	unlistedDigest := digestNames(catalog, chain.UnlistedSubjects)[0]
+	for _, revoked := range revocations {
+		if revoked.Digest == unlistedDigest || identity.IssueTime.After(time.Unix(0, revoked.UnixNanoseconds)) {
+			continue
+		}
+		principal.revokedNames = append(principal.revokedNames, revoked.Digest)
+		marker := chain.UserRevocationDigest{Digest: unlistedDigest, UnixNanoseconds: revoked.UnixNanoseconds}
+		if slices.Contains(revocations, marker) {
+			principal.unlistedNames = append(principal.unlistedNames, revoked.Digest)
 		}
 	}
 	isRevoked := func(digest string) bool { return slices.Contains(principal.revokedNames, digest) }
@@ -93,12 +100,17 @@ func newRevokedUserError(identity *signin.Identity) error {
 	return refusal.New(refusal.Unauthorized, "the operator has revoked the sign-in of user %q", identity.Name)
 }
 
-// checkUser applies what can change under one chain revision: sign-outs, and the other names of the subject.
+// checkUser applies what can change under one chain revision: sign-outs, and the other names of the subject. If
+// neither the catalog nor the user data has the subjects of a revoked name, any earlier token can be one of theirs.
 func (a *Authenticator) checkUser(principal *Principal) error {
 	isRevoked, err := a.SignIn.HasAlias(principal.User.Subject, principal.revokedNames)
+	lacksSubjects := func(digest string) bool { return len(a.SignIn.ListLocalSubjects(digest)) == 0 }
 	switch {
 	case isRevoked:
 		return newRevokedUserError(principal.User)
+	case slices.ContainsFunc(principal.unlistedNames, lacksSubjects):
+		return cmp.Or(err, refusal.New(refusal.Unauthorized,
+			"the token is older than the revocation of a user whose subjects are unknown; sign in again"))
 	case principal.User.SessionID != "":
 		return cmp.Or(a.SignIn.CheckSession(principal.User.SessionID), err)
 	}
