@@ -144,7 +144,17 @@ func (b *Backup) readCatalog() error {
 	if err == nil {
 		b.Snapshot, err = signed.NewSnapshot(update, nil)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// The command of an earlier release omits the fields that it does not know, except from the signed objects.
+	catalog, err := b.Snapshot.BuildCatalog()
+	if err != nil {
+		return err
+	}
+	catalog.Revision, catalog.Placement = b.Catalog.Revision, b.Catalog.Placement
+	b.Catalog = catalog
+	return catalog.Validate()
 }
 
 func (b *Backup) writeFile(name string, content []byte) (hash uint64, err error) {

@@ -176,6 +176,18 @@ func TestBackupOfThePreviousReleaseRestoresWhole(t *testing.T) {
 	backups.createBackup()
 }
 
+// That command encodes the catalog without the retirements.
+func TestBackupCommandOfThePreviousReleaseKeepsRetirements(t *testing.T) {
+	binary := buildBinary(t, clustertest.PreviousCommit)
+	f, retired := startTradingStore(t, getTime(1, 7))
+	backups := newBackupDirectory(f)
+	retired.Kill()
+	f.runClusterCommand("revoke", "--store", retired.ID)
+	f.requireNoError(exec.CommandContext(f.ctx, binary, backups.buildBackupArguments()...).Run())
+	backups.restoreAggregators(f.Aggregators...)
+	retired.requireDaySales(0)
+}
+
 func buildFourthBinary(t *testing.T) string {
 	return buildBinary(t, clustertest.FourthCommit)
 }
