@@ -22,7 +22,7 @@ func retireStore(next *chain.Catalog, store *chain.Store) {
 // A backup from under the earlier retirement may lack the versions of that certificate.
 func renewRetirement(next *chain.Catalog, store *chain.Store) {
 	if store.IsRetired() {
-		store.Retirement.Revision = next.Revision + 1 // An earlier renewal can have next.Revision.
+		store.Retirement.Revision = max(next.Revision, store.Retirement.Revision+1)
 	}
 }
 

@@ -48,7 +48,16 @@ type Result struct {
 	lostStores []chain.StoreCode
 	// restoredStores are unavailable, because their central state may be older than an earlier answer.
 	restoredStores []chain.StoreCode
+	finalStates    finalStates
 	source         *source
+}
+
+// finalStates has the states that an earlier backup proves to be the last of their retired stores.
+type finalStates map[chain.StoreCode]finalState
+
+type finalState struct {
+	version, digest uint64
+	retirement      chain.Retirement
 }
 
 // Create adds a backup to options.Directory. It returns a Result with no error, or with ErrChainLostData; the backup
@@ -72,13 +81,17 @@ func Create(ctx context.Context, options Options) (*Result, error) {
 	// A full backup discards that one. Without its checks, rotation could delete the only copy of lost data.
 	if len(names) == 0 || options.IsFull {
 		var lossID string
+		var proven finalStates
+		if result != nil {
+			proven = result.finalStates
+		}
 		switch {
 		case err != nil || result != nil && len(result.lostStores) > 0:
 			lossID = rand.Text()
 		case result != nil:
 			lossID = result.LossID
 		}
-		result, err = writeUntilConsistent(ctx, options, &Backup{}, incompletePath)
+		result, err = writeUntilConsistent(ctx, options, &Backup{}, proven, incompletePath)
 		if err == nil {
 			result.LossID = lossID
 		}
@@ -119,17 +132,20 @@ func continueBackup(ctx context.Context, options Options, path string) (*Result,
 	if err != nil {
 		return nil, wrapPreviousError(err)
 	}
-	return writeUntilConsistent(ctx, options, previous, path)
+	return writeUntilConsistent(ctx, options, previous, nil, path)
 }
 
 // writeUntilConsistent repeats writeBackup while it finds further stores whose previous state it must keep.
-func writeUntilConsistent(ctx context.Context, options Options, previous *Backup, path string) (*Result, error) {
+func writeUntilConsistent(
+	ctx context.Context, options Options, previous *Backup, proven finalStates, path string,
+) (*Result, error) {
 	var supersededStores sync.Map
 	for {
 		if err := os.RemoveAll(path); err != nil {
 			return nil, err
 		}
-		if result, err := writeBackup(ctx, options, previous, path, &supersededStores); !errors.Is(err, errRegressed) {
+		result, err := writeBackup(ctx, options, previous, proven, path, &supersededStores)
+		if !errors.Is(err, errRegressed) {
 			return result, err
 		}
 	}
@@ -164,8 +180,9 @@ func buildNextName(names []string, startTime time.Time) string {
 }
 
 // writeBackup writes a backup at path, without its manifest. previous is empty if there is none to continue from.
+// proven is the evidence of a backup other than previous.
 func writeBackup(
-	ctx context.Context, options Options, previous *Backup, path string, supersededStores *sync.Map,
+	ctx context.Context, options Options, previous *Backup, proven finalStates, path string, supersededStores *sync.Map,
 ) (*Result, error) {
 	result := &Result{Backup: Backup{Path: path, Manifest: Manifest{StartTime: time.Now().UTC().Truncate(time.Second)}}}
 	f, err := openFetcher(ctx, options, previous, filepath.Join(path, storageName), supersededStores)
@@ -187,7 +204,7 @@ func writeBackup(
 	}
 	result.Catalog, result.FetchedBytes, result.source = f.catalog, f.fetchedBytes.Load(), f.source
 	result.Snapshot, result.Origin, result.LossID = f.snapshot, f.origin, previous.LossID
-	result.Stores = make([]StoreState, len(f.catalog.Stores))
+	result.Stores, result.finalStates = make([]StoreState, len(f.catalog.Stores)), finalStates{}
 	copy(result.Stores, previous.Stores)
 	var damagedStores []chain.StoreCode
 	for store := range chain.StoreCode(len(result.Stores)) {
@@ -196,10 +213,13 @@ func writeBackup(
 		expectedVersion := f.chainVersions[store]
 		isLost := expectedVersion < previousState.Version || f.copier.isSuperseded(store)
 		entry := &f.catalog.Stores[store]
-		isNewlyRetired := previous.Catalog != nil && entry.IsRetired() && !previous.isRetired(entry)
-		if previous.Catalog != nil && previous.isRetired(entry) && summary.GetVersion() == previousState.Version &&
-			!crdt.IsRestored(max(summary.GetEpoch(), entry.AcceptedEpoch), f.db.GetRecord(store).Promise.Epoch) {
-			delete(f.restoredEpochs, store) // The previous backup proves that the state is final.
+		isNewlyRetired := previous.Catalog != nil && entry.IsRetired() && !previous.isRetired(entry, summary)
+		state := finalState{summary.GetVersion(), summary.GetDigest(), entry.Retirement}
+		if entry.IsRetired() && proven[store] == state ||
+			previous.Catalog != nil && previous.isRetired(entry, summary) && state.version == previousState.Version &&
+				!crdt.IsRestored(max(summary.GetEpoch(), entry.AcceptedEpoch), f.db.GetRecord(store).Promise.Epoch) {
+			result.finalStates[store] = state
+			delete(f.restoredEpochs, store)
 		}
 		if err := f.stagePromise(store, isLost, isNewlyRetired); err != nil {
 			return nil, err

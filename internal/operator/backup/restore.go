@@ -63,12 +63,6 @@ func (b *Backup) Restore(
 	if err != nil {
 		return nil, err
 	}
-	raiseEpoch := func(store *chain.Store, epoch uint64) uint64 {
-		if b.isRetired(store) {
-			return epoch
-		}
-		return max(epoch+crdt.RestoreMargin, minEpoch)
-	}
 	directory, err := vfs.Lock(dataDirectory)
 	if err != nil {
 		return nil, err
@@ -98,7 +92,7 @@ func (b *Backup) Restore(
 		err = b.markSummaries(incompletePath, catalog)
 	}
 	if err == nil {
-		err = b.prepareStorage(incompletePath, catalog, stores, raiseEpoch)
+		err = b.prepareStorage(incompletePath, catalog, stores, minEpoch)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was restored from %s: %w", b.Path, err)
@@ -118,7 +112,7 @@ func (b *Backup) markSummaries(path string, catalog *chain.Catalog) error {
 		func(code chain.StoreCode, summary *wire.Summary, promisedEpoch uint64) *wire.Summary {
 			store := &catalog.Stores[code]
 			summary.FinalRetirement = 0
-			if !b.isRetired(store) {
+			if !b.isRetired(store, summary) {
 				// An aggregator of an earlier release ignores the promise, and answers from the summary alone.
 				return clearing.AddRestoreGap(summary, store)
 			}
@@ -132,9 +126,13 @@ func (b *Backup) markSummaries(path string, catalog *chain.Catalog) error {
 // isRetired reports whether store can have no version after the backup: it has been retired ever since, or has never
 // traded. A closed or removed store's gateway can still send late sales, and revoked certificates prove nothing, since
 // the record of a later one may be lost.
-func (b *Backup) isRetired(store *chain.Store) bool {
+//
+// summary is the store's state in the backup. If its gateway had the retiring edit, a certificate that no edit records
+// has readmitted it.
+func (b *Backup) isRetired(store *chain.Store, summary *wire.Summary) bool {
 	saved := b.Catalog.GetStore(store.Code)
-	return store.Retirement.IsPurged || store.IsRetired() && saved != nil && saved.Retirement == store.Retirement
+	isUnbroken := store.IsRetired() && saved != nil && saved.Retirement == store.Retirement
+	return store.Retirement.IsPurged || isUnbroken && summary.GetChainRevision() <= store.Retirement.Revision
 }
 
 // checkCatalog requires that catalog descends from the backup's and the bundle's, and has the bundle's aggregator.
@@ -156,7 +154,7 @@ func (b *Backup) checkCatalog(bundle *bundle.Bundle, content catalogfile.Content
 
 // prepareStorage checks the copy at path against the manifest, and adds the promises and conflicts of stores.
 func (b *Backup) prepareStorage(
-	path string, catalog *chain.Catalog, stores []chain.StoreCode, raiseEpoch func(*chain.Store, uint64) uint64,
+	path string, catalog *chain.Catalog, stores []chain.StoreCode, minEpoch uint64,
 ) (err error) {
 	db, err := storage.Open(path, storage.Options{Catalog: catalog, DisableWorkers: true})
 	if err != nil {
@@ -178,7 +176,9 @@ func (b *Backup) prepareStorage(
 		// The backup has a promise if the store was still unavailable after an earlier restore.
 		record, entry := db.GetRecord(store), &catalog.Stores[store]
 		promise := crdt.Promise{Epoch: max(record.Summary.GetEpoch(), record.Promise.Epoch, entry.AcceptedEpoch)}
-		promise.Epoch = raiseEpoch(entry, promise.Epoch)
+		if !b.isRetired(entry, record.Summary) {
+			promise.Epoch = max(promise.Epoch+crdt.RestoreMargin, minEpoch)
+		}
 		if err := db.StagePromise(store, promise); err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ func TestOnlyAnUnbrokenRetirementSparesAStoreTheRestoresPromise(t *testing.T) {
 	} {
 		b := &Backup{}
 		b.Catalog = &chain.Catalog{Stores: []chain.Store{{Retirement: example.saved}}}
-		if actual := b.isRetired(&chain.Store{Retirement: example.current}); actual != example.expected {
+		if actual := b.isRetired(&chain.Store{Retirement: example.current}, nil); actual != example.expected {
 			t.Errorf("isRetired is %v for %+v", actual, example)
 		}
 	}

@@ -1,6 +1,9 @@
 package cases
 
-import "testing"
+import (
+	"strconv"
+	"testing"
+)
 
 // A retired store has no gateway that could end a refusal.
 func TestRestoreOfOneNodeAtATimeKeepsARetiredStoreAvailable(t *testing.T) {
@@ -48,8 +51,12 @@ func (f *fixture) loseMajority() {
 }
 
 func TestBackupAfterAMajorityLossKeepsARetiredStoreThatThePreviousOneHad(t *testing.T) {
-	for name, isRetiredFirst := range map[string]bool{"retired before it": true, "retired after it": false} {
+	for name, example := range map[string]struct{ isRetiredFirst, isFull bool }{
+		"retired before it": {true, false}, "retired after it": {false, false},
+		"retired before it, full": {true, true}, "retired after it, full": {false, true},
+	} {
 		t.Run(name, func(t *testing.T) {
+			isRetiredFirst := example.isRetiredFirst
 			f, retired := startTradingStore(t, getTime(1, 7))
 			backups := newBackupDirectory(f)
 			retired.Kill()
@@ -61,7 +68,7 @@ func TestBackupAfterAMajorityLossKeepsARetiredStoreThatThePreviousOneHad(t *test
 				backups.createBackup()
 			}
 			f.loseMajority()
-			backups.createBackup("--keep", "1")
+			backups.createBackup("--keep", "1", "--full="+strconv.FormatBool(example.isFull))
 			backups.restoreAggregators(f.Aggregators...)
 			if isRetiredFirst {
 				retired.requireDaySales(0)

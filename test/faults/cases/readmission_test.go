@@ -51,3 +51,22 @@ func TestSecondRevocationCoversAnUnpublishedReadmission(t *testing.T) {
 		})
 	}
 }
+
+// No edit ends the retirement, and the copy that signs the restore does not know the new certificate.
+func TestVersionsAfterARetirementShowAnUnpublishedReadmission(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 1})
+	s, backups, otherCopy := f.stores[0], newBackupDirectory(f), f.copyDirectory(f.BundleDirectory)
+	f.sellAndSync(1)
+	s.Kill()
+	f.runClusterCommand("revoke", "--store", s.ID)
+	f.stopAggregators()
+	f.runClusterCommand("renew", "--store", s.ID)
+	f.requireNoError(f.StartAggregators(f.ctx))
+	f.requireNoError(s.Restart(f.ctx))
+	f.sellAndSync(1)
+	backups.createBackup()
+	f.sellAndSync(1)
+	s.Kill()
+	backups.restoreWithOutputDirectory(otherCopy)
+	s.requireUnavailable()
+}
