@@ -131,7 +131,9 @@ func (o *Operator) collectCatalogs(records []*record, options RecoverOptions) ([
 
 // mergeCatalogs also returns the revision of the result. It signs the newest unsigned catalog if no signed one has
 // the central sections, as before a chain's first header.
-func (o *Operator) mergeCatalogs(holders []catalogfile.Content) (merge *signed.Merge, revision uint64, err error) {
+func (o *Operator) mergeCatalogs(
+	holders []catalogfile.Content, mayLackRevisions bool,
+) (merge *signed.Merge, revision uint64, err error) {
 	var snapshots []*signed.Snapshot
 	var unsigned *chain.Catalog
 	for _, holder := range holders {
@@ -154,13 +156,15 @@ func (o *Operator) mergeCatalogs(holders []catalogfile.Content) (merge *signed.M
 		snapshots = append(snapshots, first)
 	}
 	merge, err = signed.MergeSnapshots(snapshots[0], snapshots[1:]...)
-	return merge, selectRevision(revision, snapshots[0].BeganUnsigned()), err
+	return merge, selectRevision(revision, mayLackRevisions || snapshots[0].BeganUnsigned()), err
 }
 
 func (o *Operator) signRecovery(
 	records []*record, holders []catalogfile.Content, options RecoverOptions,
 ) (*proposal, error) {
-	merge, revision, err := o.mergeCatalogs(holders)
+	// The aggregators raise the revision by themselves, so only a quorum that has lost nothing knows the last one.
+	mayLackRevisions := options.Backup != nil || len(records) == 0 || !records[0].state.IsCommitted
+	merge, revision, err := o.mergeCatalogs(holders, mayLackRevisions)
 	if err != nil {
 		return nil, err
 	}

@@ -238,3 +238,19 @@ func TestGatewaySyncsAfterALostMoveOfACategory(t *testing.T) {
 		return status.Connected && status.AckedVersion > ackedVersion+100
 	})
 }
+
+// Only the aggregators had the lost revision, as they have those of repairs and exclusions.
+func TestRestoreReusesNoLostRevision(t *testing.T) {
+	f, s := startTradingStore(t, getTime(0, 10))
+	backups, oldOutput := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory)
+	backups.createBackup()
+	s.Kill()
+	renameRegion(f.Chain)
+	f.applyChain()
+	readRevision := func() uint64 { return f.loadBundle(f.Aggregators[0].BundleDirectory).Catalog.Revision }
+	lostRevision := readRevision()
+	backups.restoreWithOutputDirectory(oldOutput)
+	if revision := readRevision(); revision <= lostRevision {
+		t.Errorf("the restore has revision %d, expected one above the lost %d", revision, lostRevision)
+	}
+}

@@ -47,7 +47,6 @@ func (r *localRun) runCentralRestore(ctx context.Context) error {
 	if err := r.runCommand(ctx, arguments...); err != nil {
 		return err
 	}
-	r.revisionLog.markLostRevisions()
 	var group errgroup.Group
 	for _, member := range r.members {
 		group.Go(func() error { return r.restoreAggregator(ctx, member, backupDirectory) })

@@ -17,8 +17,6 @@ type revisionContent struct {
 	Digest   uint64
 	// Names has the value that each directoryCopy edits.
 	Names [copyCount]string
-	// IsLost is set if only the aggregators had it before a central restore, which can therefore reuse its number.
-	IsLost bool `json:",omitempty"`
 }
 
 // ackedEdit is a rename whose command has succeeded. Revision is the one that its output directory then had.
@@ -40,7 +38,7 @@ func (l *revisionLog) addCatalog(holder string, seen *catalog) {
 	defer l.mutex.Unlock()
 	if !slices.ContainsFunc(l.Contents, func(known revisionContent) bool { return known.Digest == seen.digest }) {
 		names := [copyCount]string{seen.Stores[0].Name, seen.Products[seen.listCategories()[0]].Name}
-		l.Contents = append(l.Contents, revisionContent{holder, time.Now(), seen.Revision, seen.digest, names, false})
+		l.Contents = append(l.Contents, revisionContent{holder, time.Now(), seen.Revision, seen.digest, names})
 	}
 }
 
@@ -57,17 +55,6 @@ func (l *revisionLog) getAckedRevision() (revision uint64) {
 		revision = max(revision, edit.Revision)
 	}
 	return revision
-}
-
-// markLostRevisions follows the loss of every aggregator's disk. A revision above the last acknowledged edit is an
-// unsigned one, of a repair or an exclusion.
-func (l *revisionLog) markLostRevisions() {
-	ackedRevision := l.getAckedRevision()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for index, seen := range l.Contents {
-		l.Contents[index].IsLost = seen.IsLost || seen.Revision > ackedRevision
-	}
 }
 
 // runCatalogReader records an aggregator's catalog once for each step.
@@ -96,7 +83,7 @@ func (l *revisionLog) checkRevisions(report *Report) {
 	report.addEvents("chain_revisions", len(l.Contents))
 	contents := map[uint64]revisionContent{}
 	for _, seen := range l.Contents {
-		if other, exists := contents[seen.Revision]; exists && (!other.IsLost || seen.IsLost) {
+		if other, exists := contents[seen.Revision]; exists {
 			report.addViolation(checkCatalog, "one revision has two contents: %+v and %+v", other, seen)
 		}
 		contents[seen.Revision] = seen

@@ -2,10 +2,9 @@ package checker
 
 import "testing"
 
-func TestCentralRestoreMayReuseOnlyAnUnacknowledgedRevision(t *testing.T) {
-	for revision, expectedCount := range map[uint64]int{17: 1, 18: 0} {
+func TestNoRevisionMayHaveTwoContents(t *testing.T) {
+	for revision, expectedCount := range map[uint64]int{17: 1, 18: 1} {
 		log := &revisionLog{Contents: []revisionContent{{Revision: revision, Digest: 1}}, Edits: []ackedEdit{{Revision: 17}}}
-		log.markLostRevisions()
 		log.Contents = append(log.Contents, revisionContent{Revision: revision, Digest: 2})
 		report := NewReport()
 		log.checkRevisions(report)
