@@ -55,10 +55,17 @@ const (
 	// RestoredEpochs is the distance between a state and a promise that shows a restore. It is more than the
 	// maxClaimCount that earlier releases promised at a restore, also for stores that will never write again.
 	RestoredEpochs = 2 * maxClaimCount
-	// RestoreMargin is the number of epochs that a restore from a backup promises to no claimant. So each gateway claims
-	// again, which checks the restored state against its disk, and continues above every version that the lost replicas
-	// can have reported. IsRestored holds for each of their states too, should an old disk bring one back.
-	RestoreMargin = RestoredEpochs + maxClaimCount
+	// LossMargin is the number of epochs that replicas promise to no claimant once a majority has lost a store. So its
+	// gateway claims again, which checks the remaining state against its disk, and continues above every version that
+	// the lost replicas can have reported. IsRestored holds for each of their states too, should an old disk bring one
+	// back.
+	LossMargin = maxClaimCount + RestoredEpochs
+	// MaxLossCount is the number of majority losses since a backup that its restore outranks.
+	MaxLossCount = 9
+	// RestoreMargin is the same for a restore from a backup. Each margin is RestoredEpochs above all that can have
+	// followed the known state unseen: claims for a loss, and both claims and losses for a restore. See
+	// journal/decisions/nested-epoch-margins.md.
+	RestoreMargin = MaxLossCount*LossMargin + maxClaimCount + RestoredEpochs
 )
 
 // IsRestored reports whether promisedEpoch is from a restore that followed the states of stateEpoch.

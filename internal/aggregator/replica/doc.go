@@ -57,6 +57,7 @@
 //	R4         fork.go              a restored state yields only to one that has its days
 //	R5         placement.go         no replica recovers under a placement that its shard has left
 //	R7         majority_loss.go     no store is answered after a majority has visibly lost it
+//	R8         returned_state.go    no old disk ends the unavailability after a loss
 //	H1, H2     handover.go          a shard changes owners only by a copy
 //	H3         skipped_move.go      no outdated copy of a former replica hides a majority loss
 //	Q1         quorum.go            no quorum mixes a lost vote with one from after its recovery

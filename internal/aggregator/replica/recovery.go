@@ -24,7 +24,8 @@ func (n *Node) HandleDamage(codes []chain.StoreCode) {
 func (n *Node) resetStore(s *store) {
 	summary, promise := n.Disk.GetRecord(s.code)
 	s.summary, s.forkState, s.lossProbeID = summary, forkState{}, 0
-	s.local = entry{head: crdt.GetHead(summary), promise: promise, wasEmpty: summary == nil || n.state.emptyStores[s.code]}
+	isEmpty := summary == nil || n.showsRestore(s, summary.Epoch, promise) && !IsFinal(summary, &n.catalog.Stores[s.code])
+	s.local = entry{head: crdt.GetHead(summary), promise: promise, wasEmpty: isEmpty || n.state.emptyStores[s.code]}
 	s.uncommitted = append(s.uncommitted[:0], summary)
 	s.committed, s.publishing, s.visible = nil, nil, nil
 	n.recordChange(s)

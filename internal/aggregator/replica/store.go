@@ -22,7 +22,8 @@ type entry struct {
 	lostEpoch uint64
 	// skippedFrom is a digest of the replicas that the shard has left without a move, for as long as H3 allows, or 0.
 	skippedFrom uint64
-	// wasEmpty means that the replica has been without any state, or has had a damaged WAL, and has not been ready since.
+	// wasEmpty means that the replica has been without a current state (R8), or has had a damaged WAL, and has not been
+	// ready since.
 	wasEmpty bool
 	// isReady is set by recoverStore. Until then the replica casts no vote, and covers no barrier.
 	isReady   bool

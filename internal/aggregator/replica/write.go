@@ -97,6 +97,9 @@ func (n *Node) startQueuedWrite(s *store) {
 		return
 	}
 	for len(s.queued) > 0 && !n.awaitsEmptyStores(s) {
+		if s.queued[0].isRepair && n.defersRepair(s, s.queued[0].delta) {
+			return
+		}
 		next := s.dequeueDelta()
 		// A repair is already durable on a peer and may have been acked, so the promise does not apply to it.
 		isFenced := !next.isRepair && next.delta.GetSummary().GetEpoch() < s.local.getMinEpoch()

@@ -55,6 +55,12 @@ var plantedMajorityLossBugs = []plantedBug{
 	{"a ready survivor need not promise", "majority_loss.go", "restored.Includes(s.selectReady())", "true"},
 }
 
+var plantedReturnedStateBugs = []plantedBug{
+	{"a ready replica takes any state", "write.go", "s.queued[0].isRepair && ", "false && "},
+	{"an old disk recovers beside ready replicas", "majority_loss.go", "s.summary != nil && n.lacks", "false && n.lacks"},
+	{"a restored disk is not empty", "recovery.go", "wasEmpty: isEmpty", "wasEmpty: isEmpty && summary == nil"},
+}
+
 var plantedSkippedMoveBugs = []plantedBug{
 	{"any two former replicas are a majority", "skipped_move.go", `strings.Join(leftIDs, ",")`, `strings.Join(nil, ",")`},
 	{"a member need not have skipped", "skipped_move.go", "(skipped | s.selectEmpty())", "(skipped | sh.Current)"},
@@ -109,6 +115,10 @@ func TestPlantedQuorumBugsAreCaught(t *testing.T) {
 
 func TestPlantedHandoverBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestPromisesHoldWhenPlacementsSkipMoves", plantedHandoverBugs)
+}
+
+func TestPlantedReturnedStateBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestNoOldDiskEndsTheRefusalAfterRepeatedLosses", plantedReturnedStateBugs)
 }
 
 func TestPlantedMajorityLossBugsAreCaught(t *testing.T) {
