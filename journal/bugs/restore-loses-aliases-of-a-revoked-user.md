@@ -15,8 +15,13 @@ If no aggregator can answer, the command still revokes the name, and then fails:
 
 **Tests.** `access.TestRevocationOfANameOutlastsTheUserData` and `operator.TestRevokingANameRevokesItsSubjects`. The first wrote the name into the catalog itself, as the old command did. It now adds what the aggregator lists, as the new one does.
 
-## What remains
+## A command that cannot list the subjects
 
 A second reader (a model) saw that the changed test no longer covered a revocation of the name alone, and that the command exited with 0 after writing one. It now exits with an error, so a script repeats it.
-If the user data is lost before that, nothing links the name with the subject: a token without a name then equals any program's. Only the refusal under "Considered" would close that, and it was not built.
-`access.TestRevocationWithoutSubjectsOutlastsTheUserData` is marked as expected to fail.
+If the user data was lost before that, nothing linked the name with the subject, and her tokens without the name were accepted.
+
+**Fix.** Such a command adds a reserved name to the same edit. While the user data has no subject for a name that was revoked with it, every earlier token is refused. That is the rule under "Considered", but only after a failed command, and for tokens under another name too. It changes no format.
+
+**Cost.** Everyone signs in again if that command named a subject or an unknown name, or if the link is lost. Each request with an earlier token scans the aliases.
+
+**Test.** `access.TestRevocationWithoutSubjectsOutlastsTheUserData`. It now writes the reserved name, as `operator.TestRevokingANameRevokesItsSubjects` requires of the command.

@@ -46,5 +46,5 @@ No run had a violation of `doubts` or `decreases` after the first version. The l
 An edit while a member is excluded now commits a second, unsigned revision, which no output directory has. Two checks of every profile depended on its absence.
 
 1. The next edit was dated one revision early. The checker now reads the answers' revisions, as it did for repairs.
-2. A central restore lost unsigned revision 18, and `cluster recover` signed another 18. The checker now accepts that reuse, only above the last acknowledged edit. **This check is lighter.**
+2. A central restore lost unsigned revision 18, and `cluster recover` signed another 18. The checker now accepts that reuse, only above the last acknowledged edit. That made the check lighter, until the [reuse was fixed](../bugs/restore-reuses-a-revision-number.md).
    Making `cluster recover` skip a number would keep it strict for exclusions, but not for repairs. That was not tried.

@@ -16,7 +16,7 @@ The disks and messages are the same whether the survivor was behind or not, so b
 | The mark in the file `replica`, saved before the first copy | Chosen. A start that copies nothing writes nothing. |
 | One mark for each shard | Two replicas with different damaged stores would make the whole shard unavailable. |
 
-The promise is 2,000 epochs higher, not a restore's 3,000, so that a later restore of an older backup still outranks the gateway's next epochs.
+The promise was 2,000 epochs higher, so that a later restore's 3,000 would still outrank the gateway's next epochs. That left no margin for old disks, and was [replaced](nested-epoch-margins.md).
 
 Four cases need no refusal: a survivor that has committed an exclusion holds every ack, so does a majority of former replicas [after a skipped move](skipped-move-evidence.md), so does a [final state from a backup](../bugs/rolling-restore-strands-retired-stores.md), and replicas that all lack a store answer that it is missing.
 

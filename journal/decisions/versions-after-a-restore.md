@@ -3,7 +3,7 @@
 ## Problem
 
 If a store's gateway is lost together with the aggregators, nothing records its last version. Its successor must still number above it.
-A restore promises 3,000 epochs above the backup, and one more for each minute of the backup's age. Two cases pass that: a gateway that started more often, and a second restore within minutes whose first one no catalog records.
+A restore promises [30,000 epochs](nested-epoch-margins.md) above the backup, and one more for each minute of the backup's age. Two cases pass that: a gateway that started more often, and a second restore within minutes whose first one no catalog records.
 
 ## Why both stay
 
@@ -13,6 +13,7 @@ The inputs are the backup, the catalog and the clock. For any epoch that a resto
 |---|---|
 | An epoch for each second | Versions must stay below 2^53, which allows 9 million epochs: 104 days. |
 | Grant a store at most one epoch a minute | Safety would rest on the aggregators' clocks, and a takeover after a restart would wait. |
+| A record of each restore beside the backup | Not built. A restore only reads the backup, which may be a copy, so the two histories remain. |
 | A larger or random margin | It moves the bound, and a random one is lower half of the time. |
 
 In both cases the store has a new gateway, so its whole history is a `gateway_replaced` gap. A version can fall, but no figure is exact.

@@ -108,3 +108,16 @@ func TestEmptyMajorityCopiesTheSurvivorsCells(t *testing.T) {
 	f.requireNoError(f.Aggregators[0].Start())
 	s.requireDaySales(0)
 }
+
+// No catalog records the epochs of the losses, and the gateway that had them is lost too.
+func TestVersionRisesAtARestoreAfterMajorityLosses(t *testing.T) {
+	f, s := startTradingStore(t, getTime(0, 10))
+	backups := newBackupDirectory(f)
+	backups.createBackup()
+	for hour := range 2 {
+		f.loseMajority()
+		s.tradeUntil(getTime(0, 12+2*hour))
+		s.waitUntilAcked()
+	}
+	s.requireVersionRiseAfterRestore(backups)
+}

@@ -17,7 +17,7 @@ import (
 
 // runTwoRestores restores one backup twice, and loses the gateway with the second loss.
 func runTwoRestores(s *store) {
-	f, t := s.fixture, s.fixture.t
+	f := s.fixture
 	backups := newBackupDirectory(f)
 	backups.createBackup()
 	backups.restoreAggregators(f.Aggregators...)
@@ -25,7 +25,12 @@ func runTwoRestores(s *store) {
 	s.waitUntilAcked()
 	s.tradeUntil(getTime(0, 20))
 	s.waitUntilAcked()
-	lostVersion := s.acked.Version
+	s.requireVersionRiseAfterRestore(backups)
+}
+
+// requireVersionRiseAfterRestore loses the gateway of s and every aggregator.
+func (s *store) requireVersionRiseAfterRestore(backups backupDirectory) {
+	f, t, lostVersion := s.fixture, s.fixture.t, s.acked.Version
 	f.requireNoError(s.Wipe())
 	for _, aggregator := range f.Aggregators {
 		aggregator.Kill()
