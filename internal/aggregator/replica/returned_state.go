@@ -30,10 +30,17 @@ func (sh *shard) hasMajorityOfBoth(set quorum.Set) bool {
 	return set.HasMajorityOf(sh.Current) && set.HasMajorityOf(sh.Next)
 }
 
+// predatesHistory reports whether summary is a former replica's, from before the history that a new gateway has begun
+// on empty replicas. That gateway reuses epochs, so the earlier state can have the higher head.
+func (s *store) predatesHistory(summary *wire.Summary) bool {
+	return s.isBehindFormer() && !s.isBehind() && summary.GetWriter() != s.summary.GetWriter() &&
+		crdt.BeginsLater(s.summary, summary)
+}
+
 // defersRepair reports whether R8 keeps a ready replica from applying delta yet, and starts the promise if it can.
 func (n *Node) defersRepair(s *store, delta *wire.Delta) bool {
 	summary := delta.GetSummary()
-	if !s.local.isReady || s.shard.hasSoleReplica() || !n.lacksCurrentState(s) ||
+	if !s.local.isReady || s.shard.hasSoleReplica() || !n.lacksCurrentState(s) && !s.predatesHistory(summary) ||
 		crdt.CheckOrder(s.local.head, delta) != nil || n.showsRestore(s, summary.GetEpoch(), s.local.promise) ||
 		IsFinal(summary, &n.catalog.Stores[s.code]) {
 		return false

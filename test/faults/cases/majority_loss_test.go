@@ -1,6 +1,8 @@
 package cases
 
 import (
+	"fmt"
+	"net/http"
 	"strconv"
 	"testing"
 )
@@ -120,4 +122,40 @@ func TestVersionRisesAtARestoreAfterMajorityLosses(t *testing.T) {
 		s.waitUntilAcked()
 	}
 	s.requireVersionRiseAfterRestore(backups)
+}
+
+// The new gateway has epoch 1, so the replaced node's outdated state has the higher head.
+func TestReplacedNodeFromBeforeATotalLossIsNoCurrentStateOfANewGateway(t *testing.T) {
+	skipIfShort(t)
+	f := startFixture(t, fixtureOptions{storeCount: 1, aggregatorCount: 3, spareCount: 1})
+	f.installAggregatorBundles()
+	s, replaced, replicas := f.stores[0], f.Aggregators[0], f.Aggregators[1:]
+	s.restartAtTillTime()
+	f.sellAndSync(2)
+	replaced.Kill()
+	f.waitForReplicas(f.Aggregators[3], 1, 2, 3)
+	f.sellAndSync(2)
+	f.requireNoError(s.Wipe())
+	for _, node := range replicas {
+		f.requireNoError(node.Wipe())
+	}
+	f.resetMinVersions()
+	for _, node := range replicas {
+		f.requireNoError(node.Start())
+	}
+	s.restartAtTillTime()
+	s.waitForStatus("acked", func(status gatewayStatus) bool { return status.AckedVersion > 0 })
+	s.Kill()
+	f.requireNoError(replaced.Start())
+	f.waitUntil(func() error {
+		var status struct {
+			RestoredStoreCount int `json:"restored_store_count"`
+		}
+		err := f.callEndpoint(replicas[0].Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status)
+		if err == nil && status.RestoredStoreCount != 1 {
+			err = fmt.Errorf("restored_store_count is %d, expected 1", status.RestoredStoreCount)
+		}
+		return err
+	})
+	s.requireUnavailable()
 }
