@@ -58,8 +58,8 @@ func (w *world) replaceDisks(event string, image aggregatorImage, aggregators ..
 	w.runUntil(w.now + 10*time.Second)
 }
 
-// runRepeatedLossSeed takes a backup, and recovers from some majority losses. A majority or all of the replicas then get
-// empty disks or the backup. Afterward one replica, or a former one, returns on a disk that lacks the last acks.
+// runRepeatedLossSeed takes a backup, and recovers from some majority losses. A majority or all of the replicas then
+// get empty disks or the backup. Afterward one replica, or a former one, returns on a disk that lacks the last acks.
 func runRepeatedLossSeed(seed uint64) *scheduler {
 	random := rand.New(rand.NewPCG(seed, 21))
 	w := newWorld(random, getCatalogs()[3], true)
