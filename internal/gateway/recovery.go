@@ -156,7 +156,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			HasTotals:    e.state.ControlTotals[day].canVerify(),
 			IsCleared:    e.isAcceptedByClearing(day),
 			IsCovered:    e.state.Lanes.CoveredDays.contains(day),
-			IsSettled:    e.state.Lanes.SettledDays.contains(day),
+			IsSettled:    e.isSettled(day),
 			WindowDays:   e.getWindowDaysOn(day),
 			WasCurrent:   e.state.Recovery.CurrentDays.contains(day),
 			SaleCount:    received.countSales(),

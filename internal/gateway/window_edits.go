@@ -139,3 +139,10 @@ func (e *engine) getLongestEditedWindowDays() int {
 	}
 	return days
 }
+
+// isSettled also counts the exact days that a raised window has made revisable again. Their raw data was deleted.
+func (e *engine) isSettled(day cell.Day) bool {
+	current := &e.state.Recovery
+	return e.state.Lanes.SettledDays.contains(day) ||
+		current.CurrentDays.contains(day) && day < e.getDay(e.findWindowEdit(current.Horizon).DeletedThrough)
+}

@@ -7,4 +7,5 @@
   A gateway notes an edit only once it has claimed an epoch: a standby gets every old edit at its takeover, and would date them then.
 - **One more place** showed in 1 of 600 new random histories, as a flag of a settled day. An old disk had a void, and a replay saved its sale under a reuse suffix, since the void was outside the lowered window. So the void took effect twice.
   A first guess, that the day lacked the sales of its refunds, changed nothing.
-- **Test.** `recovery.TestOldDiskAppliesNoVoidTwiceAfterALoweredWindow`, `gateway.TestTakeoverLinksARefundByTheWindowOfItsTime`, `TestReplayWithoutTheSalesOfALongerWindowKeepsTheirRefunds`, `TestVoidOfASaleOnTheDayBeforeTheReplayKeepsItsRefund`, `TestReplayThatDiffersFromASettledDayFlagsItAndMovesNoRefund`.
+- **And one** in the next 600: a raised window moves `revisable_since` back over deleted days, so a replay linked a late return to one of them without a flag. Those days count as settled too. An earlier flagged day then took the remainder, and the return's day changed, so none does while a day is refuted.
+- **Test.** `recovery.TestRaisedWindowLetsNoReplayLinkALateReturnUnflagged`, `recovery.TestOldDiskAppliesNoVoidTwiceAfterALoweredWindow`, `gateway.TestTakeoverLinksARefundByTheWindowOfItsTime`, `TestReplayWithoutTheSalesOfALongerWindowKeepsTheirRefunds`, `TestVoidOfASaleOnTheDayBeforeTheReplayKeepsItsRefund`, `TestReplayThatDiffersFromASettledDayFlagsItAndMovesNoRefund`.

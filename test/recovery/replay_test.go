@@ -66,6 +66,12 @@ func TestOldDiskAppliesNoVoidTwiceAfterALoweredWindow(t *testing.T) {
 	}
 }
 
+func TestRaisedWindowLetsNoReplayLinkALateReturnUnflagged(t *testing.T) {
+	if err := newReplayRunner(9373, nil).runHistory(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // newReplayRunner gives every third history only ordinary inputs.
 func newReplayRunner(seed uint64, trace io.Writer) *replayRunner {
 	r := &replayRunner{doubtRunner: newDoubtRunner(seed, trace)}

@@ -260,15 +260,16 @@ func (r *reconciliation) correctSalesAndPaid(g *group) {
 
 // correctSaleDates moves refunds to the days of their sales, and ends the flags of the known groups. What those gain in
 // all leaves the latest group that stays flagged. Without one, every group that would change waits with a flag. The
-// cells of a refuted group may be right, so it takes nothing.
+// cells of a refuted group may be right, so no group takes a remainder until that is proven.
 func (r *reconciliation) correctSaleDates() {
 	var known []*group
 	var source *group
 	var remainder Amounts
+	isDisputed := slices.ContainsFunc(r.Groups, func(g *group) bool { return g.IsRefuted && !g.isProven() })
 	for _, g := range r.Groups {
 		if r.isKnown(g) {
 			known, remainder.Refunds = append(known, g), remainder.Refunds.Subtract(g.Balance.Refunds)
-		} else if g.IsFlagged && !g.IsRefuted && r.isFinal(g) && (source == nil || g.getLastDay() > source.getLastDay()) {
+		} else if g.IsFlagged && !isDisputed && r.isFinal(g) && (source == nil || g.getLastDay() > source.getLastDay()) {
 			source = g
 		}
 	}
@@ -281,7 +282,6 @@ func (r *reconciliation) correctSaleDates() {
 			}
 		}
 	}
-	isDisputed := slices.ContainsFunc(r.Groups, func(g *group) bool { return g.IsRefuted && !g.isProven() })
 	for _, g := range known {
 		if source == nil && !remainder.Refunds.IsZero() && !g.Balance.Refunds.IsZero() {
 			r.flagGroup(g)
