@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -47,6 +48,17 @@ func TestRandomFailoversEndNoDoubtWithoutEvidence(t *testing.T) {
 		}
 		t.Errorf("seed %d: %v", seed, err)
 	})
+}
+
+func TestTakeoverAfterAnImportIntoAnOldDayKeepsItsFlag(t *testing.T) {
+	if knownbug.ExpectFailure(t, `wrong_sales: days .5. lack`) {
+		return
+	}
+	for _, seed := range []uint64{4426, 4727} {
+		if err := newDoubtRunner(seed, nil).runHistory(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }
 
 // newDoubtRunner makes every fourth history clean, and wraps the ids of the odd ones.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -26,6 +27,15 @@ func TestRandomFailoversKeepEveryProperty(t *testing.T) {
 
 func TestReplayEndsTheFlagsOfDaysThatALatePostingJoins(t *testing.T) {
 	if err := newFailoverRunner(840298, nil).runHistory(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWholeReplayEndsTheGapsOfAGroupOfPostedDays(t *testing.T) {
+	if knownbug.ExpectFailure(t, `flag_after_whole_replay: flags .GATEWAY_REPLACED`) {
+		return
+	}
+	if err := newFailoverRunner(570, nil).runHistory(); err != nil {
 		t.Fatal(err)
 	}
 }
