@@ -10,6 +10,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -69,6 +70,17 @@ func TestOldDiskAppliesNoVoidTwiceAfterALoweredWindow(t *testing.T) {
 func TestRaisedWindowLetsNoReplayLinkALateReturnUnflagged(t *testing.T) {
 	if err := newReplayRunner(9373, nil).runHistory(); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestTakeoverMovesNoReturnThatHadLackedItsDeletedSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `takeover_changes_exact_day`) {
+		return
+	}
+	for _, seed := range []uint64{30187, 30484} {
+		if err := newReplayRunner(seed, nil).runHistory(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
 
