@@ -135,6 +135,9 @@ func (e *engine) refreshUnackedOutsideDays() {
 	}
 	unacked := e.builder.listUnreleasedDays()
 	unacked.add(min(e.findFirstUnackedDay(), e.getDay(e.builder.releasedThrough)), cell.MaxDay)
+	if e.ackedVersion < e.state.Lanes.MarkVersion { // An import's flag can precede any change of its day's cells.
+		unacked.addAll(e.state.UnverifiedDays)
+	}
 	e.unackedOutsideDays = e.unackedOutsideDays.intersect(unacked)
 }
 

@@ -1,7 +1,8 @@
 # A takeover forgets an import into an old day
 
 - **Found by** the failover model with doubts, at seeds 4426 and 4727 of 5,000. Both also fail at f0f84a76.
-- **State.** Open. No fix was built.
 - **Symptom.** A cut import is sent into a day of 10 or 12 days ago, under a window of 4. Another disk takes over before the next sync. That day is exact without the two sales of the file.
-- **Cause.** Not traced. By reading, the outboxes' doubts list a day as unacked only if it is unreleased or has an unacked cell, and an old day that an import has only marked is neither.
+- **Cause.** The outboxes' doubts listed a day as unacked only if it is unreleased or has an unacked cell, and an old day that an import has only marked is neither.
+- **Fix.** Until the mark of another source is acked, each unverified day with such a source counts as unacked.
+- **Not tested.** A second import into a day that already has that mark creates no new one.
 - **Test.** `recovery.TestTakeoverAfterAnImportIntoAnOldDayKeepsItsFlag`

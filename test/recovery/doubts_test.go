@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -51,9 +50,6 @@ func TestRandomFailoversEndNoDoubtWithoutEvidence(t *testing.T) {
 }
 
 func TestTakeoverAfterAnImportIntoAnOldDayKeepsItsFlag(t *testing.T) {
-	if knownbug.ExpectFailure(t, `wrong_sales: days .5. lack`) {
-		return
-	}
 	for _, seed := range []uint64{4426, 4727} {
 		if err := newDoubtRunner(seed, nil).runHistory(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
