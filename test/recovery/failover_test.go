@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -32,9 +31,6 @@ func TestReplayEndsTheFlagsOfDaysThatALatePostingJoins(t *testing.T) {
 }
 
 func TestWholeReplayEndsTheGapsOfAGroupOfPostedDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, `flag_after_whole_replay: flags .GATEWAY_REPLACED`) {
-		return
-	}
 	if err := newFailoverRunner(570, nil).runHistory(); err != nil {
 		t.Fatal(err)
 	}
