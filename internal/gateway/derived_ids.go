@@ -123,8 +123,9 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 		copies, err = e.listWatchedCopies(added, transaction)
 	case added.Time-secondsPerMinute < e.state.LatestImportedTime:
 		copies, err = e.listIndexedCopies(anyImport, getAmountsKey(added), added.IsWatched)
-		copies = slices.DeleteFunc(copies, func(other *link.Record) bool { // Within one series, the ids decide.
-			return !other.HasDerivedID && getIDSpelling(other.ID) == getIDSpelling(added.ID)
+		copies = slices.DeleteFunc(copies, func(other *link.Record) bool { // Within one lettered series, the ids decide.
+			spelling := getIDSpelling(other.ID)
+			return !other.HasDerivedID && isLetteredSeries(spelling.series) && spelling == getIDSpelling(added.ID)
 		})
 	}
 	if err != nil || len(copies) == 0 {
@@ -275,7 +276,7 @@ func (e *engine) addPossibleOriginalDays(entry *RejectedEntry, originalID string
 		origin = originImport
 	case entry.IsWatched:
 		origin = originWatcher
-	case entry.Sequence <= e.state.Unmarked.LastRejection && getIDSpelling(originalID).isDerivable:
+	case entry.Sequence <= e.state.Unmarked.LastRejection && getIDSpelling(originalID).hasDerivedForm():
 		origin = originUnmarked
 	case entry.isAnyVoid(): // The date in a till's id is too weak a reason to let a void be lost.
 		dates = nil

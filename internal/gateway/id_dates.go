@@ -21,6 +21,8 @@ var idDateLayouts = [...]string{receipt.IDDateLayout, "02012006", "01022006"}
 type dateField struct {
 	index  int
 	layout string
+	// minLag and maxLag are the least and the greatest number of days by which a sale has followed the date in its id.
+	minLag, maxLag cell.Day
 }
 
 func (f dateField) parseDate(id string) (_ cell.Day, isDate bool) {
@@ -49,7 +51,7 @@ func (s dateSchemes) addID(origin originSet, id string, day cell.Day) {
 	for index := 0; scheme.idCount == 0 && index+len(receipt.IDDateLayout) <= len(id); index++ {
 		for _, layout := range idDateLayouts {
 			if strings.Trim(id[index:index+len(layout)], decimalDigits) == "" {
-				scheme.fields = append(scheme.fields, dateField{index, layout})
+				scheme.fields = append(scheme.fields, dateField{index: index, layout: layout})
 			}
 		}
 	}
@@ -57,10 +59,15 @@ func (s dateSchemes) addID(origin originSet, id string, day cell.Day) {
 		date, isDate := field.parseDate(id)
 		return !isDate || date < day-1 || date > day+1
 	})
+	for index := range scheme.fields {
+		field := &scheme.fields[index]
+		date, _ := field.parseDate(id)
+		field.minLag, field.maxLag = min(field.minLag, day-date), max(field.maxLag, day-date)
+	}
 	s[key] = dateScheme{scheme.fields, scheme.idCount + 1}
 }
 
-// listDates returns the dates that id, of origin, can state, or nil if it states none.
+// listDates returns the bounds of the dates that id, of origin, can stand for, or nil if it states none.
 func (s dateSchemes) listDates(origin originSet, id string) []cell.Day {
 	dates, scheme := listDerivedDates(id), s[idScheme{origin, len(id)}]
 	if dates != nil || scheme.idCount < minDatedIDCount {
@@ -68,7 +75,7 @@ func (s dateSchemes) listDates(origin originSet, id string) []cell.Day {
 	}
 	for _, field := range scheme.fields {
 		if date, isDate := field.parseDate(id); isDate {
-			dates = append(dates, date)
+			dates = append(dates, date+field.minLag, date+field.maxLag)
 		}
 	}
 	return dates

@@ -1,8 +1,8 @@
 package gateway
 
 // State version 8 did not mark the origins of its records. Only some series of ids can be an import's or a watcher's,
-// or each store would have flags for one correction window after the upgrade. Such a series is a till's once a till
-// continues it.
+// or each store would have flags for one correction window after the upgrade. Most tills' ids are letters and a
+// number, so such a series is a till's once a till continues it. Two sources can share any other series by chance.
 
 import (
 	"cmp"
@@ -45,6 +45,14 @@ func getIDSpelling(id string) idSpelling {
 
 func isDatedSeries(series string) bool { return strings.HasSuffix(series, datedSeriesSuffix) }
 
+// isLetteredSeries is false for dated ids and plain numbers, which are what most imports have.
+func isLetteredSeries(series string) bool {
+	return !isDatedSeries(series) && strings.TrimPrefix(series, "#") != ""
+}
+
+// hasDerivedForm reports whether the id is spelled as a mapping spells a dated id or a plain number.
+func (s idSpelling) hasDerivedForm() bool { return s.isDerivable && !isLetteredSeries(s.series) }
+
 // isOfSeries reports whether the id is of series, or with ignoresLane of the same series of another lane.
 func (s idSpelling) isOfSeries(series string, ignoresLane bool) bool {
 	return s.isNumbered && (s.series == series || ignoresLane && isDatedSeries(s.series) && isDatedSeries(series))
@@ -56,8 +64,8 @@ type unmarkedSeries struct {
 	ImportableDays daySet `json:"importable_days,omitempty"`
 	// WatchableDays have no other id of the series, which is dated.
 	WatchableDays daySet `json:"watchable_days,omitempty"`
-	// IsContinued is set once a till has sent an id of the series. Before the upgrade, a day of mostly timely, undated
-	// ids shows that.
+	// IsContinued is set once a till has sent an id of the series, which is lettered. Before the upgrade, a day of
+	// mostly timely ids shows that.
 	IsContinued bool `json:"is_continued,omitempty"`
 }
 
@@ -92,24 +100,26 @@ func (u *unmarkedRecords) noteTillID(id string) bool {
 	}
 	spelling := getIDSpelling(id)
 	series := u.Series[spelling.series]
-	if !spelling.isNumbered || series == nil || series.IsContinued {
+	if !isLetteredSeries(spelling.series) || series == nil || series.IsContinued {
 		return false
 	}
 	series.IsContinued = true
 	return true
 }
 
-// selectDays returns the days of the series that are not of the source of refund, and in which the id that it names
+// selectDays returns the days of the series that may not be of the source of refund, and in which the id that it names
 // would not have been found. Only a till's refund shows which lanes its source has. A watcher may have had them all.
 func (u *unmarkedRecords) selectDays(refund refundSource) (days daySet) {
 	if refund.origin == originWatcher {
 		return nil
 	}
 	isTills, named := refund.origin == originTill, refund.named
+	mayBeTills := isTills || refund.origin == originUnmarked && !named.hasDerivedForm()
 	for name, series := range u.Series {
-		isOwn := refund.own.isOfSeries(name, !isTills) || series.IsContinued && refund.origin != originImport
+		isOwn := refund.own.isDerivable && refund.own.isOfSeries(name, !isTills) ||
+			series.IsContinued && refund.origin != originImport
 		isNamed := named.isOfSeries(name, !isTills)
-		if isNamed && !named.isDerivable || !isNamed && !isOwn {
+		if mayBeTills && !isLetteredSeries(name) || isNamed && !named.isDerivable || !isNamed && !isOwn {
 			days.addAll(series.ImportableDays)
 		}
 		if !isOwn && (!named.isDerivable || !named.isOfSeries(name, true)) {
@@ -165,7 +175,7 @@ func (e *engine) classifyUnmarkedSeries(positions txlog.Range) (map[string]*unma
 		_, hasTotals := e.state.ControlTotals[key.day]
 		lateCount, isDated := lateCounts[key], isDatedSeries(key.series)
 		// Some random ids are letters and a number too.
-		isRandom := !isDated && key.series != "" && count <= lateCounts[seriesDay{day: key.day}]
+		isRandom := isLetteredSeries(key.series) && count <= lateCounts[seriesDay{day: key.day}]
 		isImportable := hasTotals && 2*lateCount > count || lateCount > 0 && e.state.UnverifiedDays.contains(key.day)
 		isWatchable := isDated && counts[seriesDay{key.day, idSpelling{series: key.series, isNumbered: true}}] == 0
 		if !key.isDerivable || isRandom || !isImportable && !isWatchable {
@@ -181,7 +191,7 @@ func (e *engine) classifyUnmarkedSeries(positions txlog.Range) (map[string]*unma
 		}
 	}
 	for key, count := range counts { // An import is late, and only a dated series is taken for a watcher's.
-		if series := classified[key.series]; series != nil && key.isNumbered && !isDatedSeries(key.series) {
+		if series := classified[key.series]; series != nil && isLetteredSeries(key.series) {
 			series.IsContinued = series.IsContinued || 2*lateCounts[key] < count
 		}
 	}
