@@ -202,8 +202,8 @@ func TestWatchedCopiesOfATillsSalesFlagTheirDayUntilTotalsAgree(t *testing.T) {
 }
 
 // newBusyStore has 1,000 anonymous sales of a till and 1,000 of a watcher on day 1. With five prices, many have the
-// second and amount of another. copyCount of the watcher's are also the till's.
-func newBusyStore(t *testing.T, seed uint64, copyCount int) *testStore {
+// second and amount of another. copyCount of the watcher's are also the till's, with copySuffix after their ids.
+func newBusyStore(t *testing.T, seed uint64, copyCount int, copySuffix string) *testStore {
 	s, random := newTestStore(t), rand.New(rand.NewPCG(seed, 0))
 	s.tradeOnDay(0)
 	s.advanceTo(oneDay + 9*time.Hour)
@@ -211,7 +211,7 @@ func newBusyStore(t *testing.T, seed uint64, copyCount int) *testStore {
 	for _, origin := range []originSet{originTill, originWatcher} {
 		sales = sales[:min(len(sales), copyCount)]
 		for index := range sales {
-			sales[index].ID += "-copy"
+			sales[index].ID += copySuffix
 		}
 		for len(sales) < 1000 {
 			instant := oneDay + time.Duration(random.IntN(8*3600))*time.Second
@@ -230,17 +230,21 @@ func newBusyStore(t *testing.T, seed uint64, copyCount int) *testStore {
 
 func TestBusyLanesOfTwoOriginsAreNoCopies(t *testing.T) {
 	for seed := range uint64(10) {
-		newBusyStore(t, seed, 0).requireFlaggedDays(1)
+		newBusyStore(t, seed, 0, "").requireFlaggedDays(1)
 	}
 }
 
 func TestManyWatchedCopiesInABusyStoreFlagTheirDay(t *testing.T) {
-	newBusyStore(t, 1, 30).requireFlaggedDays(1, 1)
+	newBusyStore(t, 1, 30, "-9999").requireFlaggedDays(1, 1)
 }
 
 func TestFewWatchedCopiesInABusyStoreFlagTheirDay(t *testing.T) {
+	newBusyStore(t, 1, 2, "-copy").requireFlaggedDays(1, 1)
+}
+
+func TestFewWatchedCopiesUnderOtherNumbersFlagTheirDay(t *testing.T) {
 	if knownbug.ExpectFailure(t, `the days \[\] are unverified, expected \[1\]`) {
 		return
 	}
-	newBusyStore(t, 1, 2).requireFlaggedDays(1, 1)
+	newBusyStore(t, 1, 2, "-9999").requireFlaggedDays(1, 1)
 }

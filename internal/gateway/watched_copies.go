@@ -6,6 +6,7 @@ package gateway
 
 import (
 	"math"
+	"strings"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
@@ -21,10 +22,17 @@ const (
 	chanceDeviationCount = 4
 )
 
-// copyKey is equal for a watched receipt and its copy. Either can lack the shopper.
+// copyKey is equal for a watched receipt and its copy. Either can lack the shopper, and the till's id the number.
 type copyKey struct {
 	amountsKey
 	shopper basket.Shopper
+	number  string
+}
+
+// getLastNumber returns the last digits of id without leading zeros. Most ids of one receipt end in its number.
+func getLastNumber(id string) string {
+	prefix := id[:strings.LastIndexAny(id, decimalDigits)+1]
+	return strings.Clone(strings.TrimLeft(prefix[len(strings.TrimRight(prefix, decimalDigits)):], "0"))
 }
 
 // countKeys returns the number of each of keys, whose times are divided by stepSeconds.
@@ -92,14 +100,17 @@ func (e *engine) countWatchedCopies(day cell.Day) (int, error) {
 	if noted.copyCount != nil {
 		return *noted.copyCount, nil
 	}
-	keys, identifiedKeys := map[bool][]copyKey{}, map[bool][]copyKey{} // By IsWatched.
+	// These are by IsWatched. Chance explains fewer pairs that also have one shopper or one number.
+	keys, identifiedKeys, numberedKeys := map[bool][]copyKey{}, map[bool][]copyKey{}, map[bool][]copyKey{}
 	isWhole, err := e.scanDay(day, noted.recordSpan, func(r *link.Record) error {
 		if r.HasDerivedID || r.Kind != link.KindSale && r.Kind != link.KindReturn {
 			return nil
 		}
-		keys[r.IsWatched] = append(keys[r.IsWatched], copyKey{amountsKey: getAmountsKey(r)})
+		amounts, isWatched := getAmountsKey(r), r.IsWatched
+		keys[isWatched] = append(keys[isWatched], copyKey{amountsKey: amounts})
+		numberedKeys[isWatched] = append(numberedKeys[isWatched], copyKey{amountsKey: amounts, number: getLastNumber(r.ID)})
 		if e.shoppers.isCurrent(r.Shopper) {
-			identifiedKeys[r.IsWatched] = append(identifiedKeys[r.IsWatched], copyKey{getAmountsKey(r), r.Shopper})
+			identifiedKeys[isWatched] = append(identifiedKeys[isWatched], copyKey{amountsKey: amounts, shopper: r.Shopper})
 		}
 		return nil
 	})
@@ -108,7 +119,8 @@ func (e *engine) countWatchedCopies(day cell.Day) (int, error) {
 		stepSeconds = secondsPerMinute
 	}
 	count := max(countEvidentPairs(keys[true], keys[false], stepSeconds),
-		countEvidentPairs(identifiedKeys[true], identifiedKeys[false], stepSeconds))
+		countEvidentPairs(identifiedKeys[true], identifiedKeys[false], stepSeconds),
+		countEvidentPairs(numberedKeys[true], numberedKeys[false], stepSeconds))
 	if isWhole {
 		noted.copyCount = &count
 		e.state.Origins[day] = noted
