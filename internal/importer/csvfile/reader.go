@@ -228,9 +228,9 @@ func (r *csvReader) readLineItem() error {
 		}
 	}
 	namesStore := r.names[mapping.ColumnStore] != "" && (store != "" || isEmptyMapped) && !isErrorValue(store)
-	if namesStore && widthError == nil {
-		if err := r.CheckStoreChange(store, r.fields[mapping.ColumnLane], r.fields[mapping.ColumnReceipt]); err != nil {
-			return err
+	if namesStore && widthError == nil && r.MayChangeStore() {
+		if identity := r.getIdentity(); !identity.time.IsZero() {
+			r.NoteStoreValue(store, identity.lane, identity.time)
 		}
 	}
 	if namesStore && widthError == nil && !r.MatchStore(store) {

@@ -41,12 +41,12 @@ type posLogReader struct {
 
 // pendingTransaction is one <Transaction> element. The fields after line are set once it is decoded.
 type pendingTransaction struct {
-	lane, number string
-	text         []byte
-	line         int
-	storeIDs     []string
-	skipReason   string
-	currencies   []string
+	lane       string
+	text       []byte
+	line       int
+	storeIDs   []string
+	skipReason string
+	currencies []string
 	// estimatedCents is the amount that the report gives if the transaction is not recorded.
 	estimatedCents int64
 	// linkedLines replaces the lines of a rejected transaction, beside that amount.
@@ -140,10 +140,8 @@ func (r *posLogReader) addPending() error {
 		if p.storeIDs != nil {
 			store = p.storeIDs[max(slices.IndexFunc(p.storeIDs, r.IsOwnStore), 0)]
 		}
-		if r.IsJournal && p.storeIDs != nil && p.err == nil {
-			if err := r.CheckStoreChange(store, p.lane, p.number); err != nil {
-				return fmt.Errorf("transaction at line %d: %w", p.line, err)
-			}
+		if r.MayChangeStore() && p.storeIDs != nil && p.receipts != nil && !p.receipts[0].Time.IsZero() {
+			r.NoteStoreValue(store, p.lane, p.receipts[0].Time)
 		}
 		switch {
 		case p.err != nil && r.IsJournal:
@@ -220,7 +218,7 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 	transaction.normalizeLinks(r.Mapping, r.DecimalCount)
 	transaction.collectUnreadLines()
 	p.storeIDs, p.skipReason = transaction.listStoreIDs(), transaction.findSkipReason(r.Mapping)
-	p.lane, p.number = strings.TrimSpace(transaction.WorkstationID), strings.TrimSpace(transaction.SequenceNumber)
+	p.lane = strings.TrimSpace(transaction.WorkstationID)
 	var containerError error
 	if p.skipReason == reasonControl {
 		containerError = filter.checkContainers(r.Mapping)

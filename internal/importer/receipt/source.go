@@ -34,7 +34,7 @@ type Source struct {
 	StoreMatches map[string]bool
 	// HasOtherStore is set for a journal that has had a record of another store, in this read or an earlier one.
 	HasOtherStore bool
-	series        storeSeries
+	change        storeChange
 	// DateOrder is the order in which the file's numeric dates were read, or "" if it has none.
 	DateOrder string
 	// Currencies holds the currency marks of the file's receipts, and whether each can be the import's currency.
@@ -88,7 +88,8 @@ func (s *Source) ReadFile(readContent func(*Source) error) error {
 
 // ReadContent calls read, and requires a file that names stores to name this one.
 func (s *Source) ReadContent(read func(*Source) error) error {
-	if err := read(s); err != nil {
+	err := read(s)
+	if err = cmp.Or(err, s.change.err); err != nil {
 		return fmt.Errorf("%s: %w", s.Path, err)
 	}
 	if !s.HasOwnStore && s.OtherStore != "" {

@@ -1,44 +1,55 @@
 package receipt
 
+// No totals need follow a journal, so nothing else would show that its records are skipped after its store was renamed
+// at the till. A file of the whole chain also has a first record of another store. But this store's records go on after
+// it if the file is ordered by time, and it is earlier than the last of them if the file is ordered by store.
+
 import (
 	"fmt"
-	"strconv"
 	"strings"
+	"time"
 
 	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
-// minOwnReceiptCount is the number of a journal's first receipts that show it to be of this store alone.
-const minOwnReceiptCount = 10
+// maxLaneSkew is how far a record can be dated before the one above it, in a journal that is ordered by time.
+const maxLaneSkew = 10 * time.Minute
 
-// storeSeries follows the receipt numbers of a journal until it has a record of another store.
-type storeSeries struct {
-	lastNumberByLane map[string]int64
-	receiptCount     int
+// storeChange follows a journal until it is known to have records of another store.
+type storeChange struct {
+	// lastOwnTime is that of this store's last record, and ownLanes has the lanes of all of them.
+	lastOwnTime time.Time
+	ownLanes    map[string]bool
+	// err is set while the first record of another store, which is of lane, can be this store's under a new value.
+	err  error
+	lane string
 }
 
-// CheckStoreChange fails if a journal of this store alone continues a lane's numbers under a store value that the
-// mapping does not list. No totals need follow a journal, so nothing else would show that its records are skipped.
-func (s *Source) CheckStoreChange(value, lane, numberText string) error {
-	if !s.IsJournal || s.HasOtherStore {
-		return nil
-	}
-	number, err := strconv.ParseInt(numberText, 10, 64)
-	lane = mapping.NormalizeNumber(lane)
-	last, hasLast := s.series.lastNumberByLane[lane]
-	switch {
-	case !s.IsOwnStore(value):
+// MayChangeStore reports whether NoteStoreValue needs the next record.
+func (s *Source) MayChangeStore() bool { return s.IsJournal && !s.HasOtherStore }
+
+// NoteStoreValue follows each record at instant that names a store, while MayChangeStore holds.
+func (s *Source) NoteStoreValue(value, lane string, instant time.Time) {
+	change, lane := &s.change, mapping.NormalizeNumber(lane)
+	switch isOwn := s.IsOwnStore(value); {
+	case change.err != nil:
+		// The tills of a store can be renamed one by one.
+		if isOwn && (lane == change.lane || !change.ownLanes[change.lane]) {
+			change.err, s.HasOtherStore = nil, true
+		}
+	case isOwn:
+		if change.ownLanes == nil {
+			change.ownLanes = map[string]bool{}
+		}
+		if change.lastOwnTime = instant; !change.ownLanes[lane] {
+			change.ownLanes[strings.Clone(lane)] = true
+		}
+	case change.ownLanes == nil || s.StoreAliases[mapping.NormalizeCode(value)] != "" ||
+		instant.Before(change.lastOwnTime.Add(-maxLaneSkew)):
 		s.HasOtherStore = true
-		if err == nil && hasLast && number == last+1 && s.series.receiptCount >= minOwnReceiptCount &&
-			s.StoreAliases[mapping.NormalizeCode(value)] == "" {
-			return fmt.Errorf("store %.40q continues the receipt numbers of this store; add it to the mapping's stores, "+
-				"with the id of this store or of another", value)
-		}
-	case err == nil && number != last:
-		if s.series.lastNumberByLane == nil {
-			s.series.lastNumberByLane = map[string]int64{}
-		}
-		s.series.lastNumberByLane[strings.Clone(lane)], s.series.receiptCount = number, s.series.receiptCount+1
+	default:
+		change.lane = strings.Clone(lane)
+		change.err = fmt.Errorf("store %.40q begins where the records of this store end; add it to the mapping's stores, "+
+			"with the id of this store or of another", value)
 	}
-	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestCopyWithRoundedNumbersIsAGap(t *testing.T) {
@@ -114,36 +116,81 @@ func TestVoidedTransactionIsSavedWithItsVoidFromALaterRead(t *testing.T) {
 	})
 }
 
+// startWithStoreColumn returns the mapping, whose stores lack their closing brace.
+func (f *fixture) startWithStoreColumn() string {
+	f.startWatcher()
+	storeMapping := strings.Replace(mappingText, "lane: Lane", "store: Store, lane: Lane", 1) +
+		"stores: {Main: " + f.catalog.Stores[0].ID
+	f.restartWithMapping(storeMapping + "}\n")
+	return storeMapping
+}
+
+func formatStoreRow(store string, number, minute int) string {
+	return fmt.Sprintf("%s,1,%d,2026-01-13 15:%02d:07,milk,1,1.00\n", store, number, minute)
+}
+
 func TestJournalThatContinuesUnderAnotherStoreValueWaitsForTheMapping(t *testing.T) {
-	formatRecords := map[string]func(store string, number int) string{
-		"Store," + header: func(store string, number int) string { return store + "," + formatRows(number) },
-		"": func(store string, number int) string {
-			return strings.Replace(formatPOSLog(number, number, "Finished", ""), "<Work",
+	formatRecords := map[string]func(store string, number, minute int) string{
+		"Store," + header: formatStoreRow,
+		"": func(store string, number, minute int) string {
+			return strings.Replace(formatPOSLog(number, minute, "Finished", ""), "<Work",
 				"<RetailStoreID>"+store+"</RetailStoreID><Work", 1)
 		},
 	}
 	for prolog, formatRecord := range formatRecords {
-		for nextNumber, isChanged := range map[int]bool{13: true, 1: false} {
+		for _, c := range []struct {
+			ownCount, nextNumber, nextMinute int
+			// expected is empty if the file is ordered by store.
+			expected string
+		}{
+			{12, 33, 33, "33:100 34:100"},
+			{12, 1, 33, "1:100 2:100"},
+			{1, 22, 22, "22:100 23:100"},
+			{12, 1, 1, ""},
+		} {
 			runFixture(t, func(f *fixture) {
-				f.startWatcher()
-				storeMapping := strings.Replace(mappingText, "lane: Lane", "store: Store, lane: Lane", 1) +
-					"stores: {Main: " + f.catalog.Stores[0].ID
-				f.restartWithMapping(storeMapping + "}\n")
+				storeMapping := f.startWithStoreColumn()
 				f.appendText("journal", prolog)
-				for number := 1; number <= 12; number++ {
-					f.appendText("journal", formatRecord("Main", number))
+				for number := 21; number < 21+c.ownCount; number++ {
+					f.appendText("journal", formatRecord("Main", number, number))
 				}
 				f.requireGaps(2 * idleTimeout)
 				f.saved = nil
-				for number := nextNumber; number < nextNumber+5; number++ {
-					f.appendText("journal", formatRecord("Centre", number))
+				for offset := range 2 {
+					f.appendText("journal", formatRecord("Centre", c.nextNumber+offset, c.nextMinute+offset))
 				}
-				f.requireSaved(2*idleTimeout, "", !isChanged)
-				if isChanged {
+				f.requireSaved(2*idleTimeout, "", c.expected == "")
+				if c.expected != "" {
 					f.restartWithMapping(storeMapping + ", Centre: " + f.catalog.Stores[0].ID + "}\n")
-					f.requireSaved(2*idleTimeout, "13:100 14:100 15:100 16:100 17:100", true)
+					f.requireSaved(2*idleTimeout, c.expected, true)
 				}
 			})
 		}
 	}
+}
+
+func TestJournalOfTheWholeChainWaitsOnlyForTheNextOwnRecord(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.startWithStoreColumn()
+		f.appendText("journal", "Store,"+header+formatStoreRow("Main", 1, 1))
+		f.requireSaved(2*idleTimeout, "1:100", true)
+		f.appendText("journal", formatStoreRow("North", 2, 2))
+		f.requireSaved(2*idleTimeout, "", false)
+		f.appendText("journal", formatStoreRow("Main", 2, 3)+formatStoreRow("South", 3, 4))
+		f.requireSaved(2*idleTimeout, "2:100", true)
+	})
+}
+
+// The file equals that of a chain in which this store has closed for the day, and another has opened.
+func TestChangedStoreValueInAJournalOfTheWholeChainIsNoticed(t *testing.T) {
+	if knownbug.ExpectFailure(t, `covered: false`) {
+		return
+	}
+	runFixture(t, func(f *fixture) {
+		f.startWithStoreColumn()
+		f.appendText("journal", "Store,"+header+formatStoreRow("North", 1, 1)+formatStoreRow("Main", 1, 2))
+		f.requireSaved(2*idleTimeout, "1:100", true)
+		f.appendText("journal", formatStoreRow("Centre", 2, 3))
+		f.requireSaved(2*idleTimeout, "", false)
+	})
 }
