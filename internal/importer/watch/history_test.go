@@ -161,6 +161,9 @@ func (h *history) truncateSpareJournal() {
 	h.receipts = append(h.receipts, sold)
 	h.appendText("spare.csv", h.prolog+sold.formatRecords(h.format)[0])
 	h.writeText("spare.csv", "")
+	if sold.number%2 == 0 { // Another lane's journal is no copy.
+		h.appendText(fmt.Sprint("spare", sold.number, ".csv"), "")
+	}
 	h.refundTimes = append(h.refundTimes, sold.time)
 }
 

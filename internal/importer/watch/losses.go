@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -109,14 +110,20 @@ func (index markerIndex) noteCopies(file *watchedFile, receipts []importer.Journ
 	}
 }
 
-// mayBeCopyOf reports whether the file's name extends originalName, or has just appeared. Another lane's journal that
-// is rotated at the same time is as empty as a copy, but has neither sign. Any file fits an empty originalName.
+// datePrefixPattern matches a date, and any time, at the start of a name.
+var datePrefixPattern = regexp.MustCompile(`^\d{4}[-_]?\d\d[-_]?\d\d([-_T]?\d{6})?[-_]?`)
+
+// mayBeCopyOf reports whether the file's name has the stem of originalName, or is a new date. Another lane's journal
+// that is created or rotated at the same time is as empty as a copy, but has neither sign. Any file fits an empty
+// originalName.
 func (f *watchedFile) mayBeCopyOf(originalName string) bool {
-	if originalName == "" || !f.IsJournal && time.Since(f.namedAt) <= copyDelay {
-		return true
+	undatedName := datePrefixPattern.ReplaceAllString(f.Status.Name, "")
+	isNewDate := undatedName == filepath.Ext(undatedName) && !f.IsJournal && time.Since(f.namedAt) <= copyDelay
+	hasStem := func(name string) bool {
+		suffix, hasPrefix := strings.CutPrefix(name, strings.TrimSuffix(originalName, filepath.Ext(originalName)))
+		return hasPrefix && strings.IndexAny(suffix, ".-_~ ") == 0
 	}
-	suffix, hasStem := strings.CutPrefix(f.Status.Name, strings.TrimSuffix(originalName, filepath.Ext(originalName)))
-	return hasStem && strings.IndexAny(suffix, ".-_~ ") == 0 && !f.IsAppended
+	return originalName == "" || isNewDate || !f.IsAppended && (hasStem(f.Status.Name) || hasStem(undatedName))
 }
 
 // loseContent accounts for the content of file, which last had status, and vanished in file.Unread.
@@ -183,8 +190,9 @@ func (w *Watcher) loseUnlistedContent(file *watchedFile, listedFiles map[fileID]
 	w.losses = append(w.losses, lost)
 }
 
-// dataExtensions are those of the formats that a journal can have.
-var dataExtensions = []string{".csv", ".tsv", ".json", ".jsonl", ".ndjson", ".xml"}
+// markerNamePattern matches a name whose last word says that it is a marker.
+var markerNamePattern = regexp.MustCompile(`(?i)(^|[^a-z])(done|ok|ready|rdy|flag|flg|lock|lck|trigger|trg|mark(er)?|` +
+	`end|eod|eof|fin(ished)?|success|completed?|sem|ack|go|ctl|touch|heartbeat|alive)$`)
 
 // getExtension omits digits, in which the journals of two lanes or days can differ.
 func getExtension(name string) string {
@@ -192,10 +200,10 @@ func getExtension(name string) string {
 }
 
 // mayBeMarkerFile reports whether file can be one that a job touches beside its exports. A touch leaves the same size
-// and times as a write and a truncation, so this needs other files with content, and a name that is unlike a journal's.
+// and times as a write and a truncation, so this needs other files with content, and a marker's name, unlike theirs.
 func (w *Watcher) mayBeMarkerFile(file *watchedFile, listedFiles map[fileID]listedFile) bool {
 	extension, hasExports := getExtension(file.Status.Name), w.state.MinResidence > 0
-	if file.IsJournal || slices.Contains(dataExtensions, extension) {
+	if file.IsJournal || !markerNamePattern.MatchString(file.Status.Name) {
 		return false
 	}
 	for id, listed := range listedFiles {

@@ -47,7 +47,7 @@ func TestJournalThatReturnsToItsHeaderIsAGapUnlessItsCopyHasNoMore(t *testing.T)
 			f.requireGaps(2 * maxWriteTime)
 			f.appendText("journal", formatRows(3))
 			f.requireGaps(2 * idleTimeout)
-			for _, copyName := range []string{"first", "second"} {
+			for _, copyName := range []string{"first", "journal.2"} {
 				rotateJournal(copyName)
 				f.requireGaps(2 * dayEndMargin)
 			}
@@ -101,9 +101,6 @@ func TestTruncationOfAnUnusedLanesFileIsAGap(t *testing.T) {
 }
 
 func TestTruncationOfAFileThatIsNamedLikeAMarkerIsAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the days \[\] are gaps, expected \[0\]`) {
-		return
-	}
 	runFixture(t, func(f *fixture) {
 		f.truncateUnusedFile("lane.b", "lane.a")
 		f.requireGaps(3*rotationDelay, 0)
@@ -112,11 +109,11 @@ func TestTruncationOfAFileThatIsNamedLikeAMarkerIsAGap(t *testing.T) {
 
 func TestFirstReceiptOfAPresumedMarkerMakesItsTruncationAGap(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		f.truncateUnusedFile("lane.b", "lane.a")
+		f.truncateUnusedFile("lane.ok", "lane.a")
 		time.Sleep(2 * pollInterval)
 		f.kill()
 		f.startWatcher()
-		f.appendText("lane.b", header+formatRows(3))
+		f.appendText("lane.ok", header+formatRows(3))
 		f.requireGaps(3*rotationDelay, 0)
 	})
 }
@@ -124,7 +121,9 @@ func TestFirstReceiptOfAPresumedMarkerMakesItsTruncationAGap(t *testing.T) {
 func TestRotationOfAnUnusedLanesFileMakesNoGap(t *testing.T) {
 	runWatcher(t, func(f *fixture) {
 		f.appendText("unused.csv", "")
-		for _, copyName := range []string{"unused.csv.1", "2026-01-13.bak", "unused.old", "unused.old"} {
+		for _, copyName := range []string{
+			"unused.csv.1", "2026-01-13.bak", "unused.old", "unused.old", "20260113-unused.csv",
+		} {
 			f.requireGaps(2 * copyDelay)
 			f.writeText(copyName, "")
 			f.writeText("unused.csv", "")
@@ -165,12 +164,38 @@ func TestEmptyJournalOfAnotherLaneIsNoCopy(t *testing.T) {
 }
 
 func TestNewEmptyJournalOfAnotherLaneIsNoCopy(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the days \[\] are gaps, expected \[0\]`) {
+	for _, name := range []string{"lane3.csv", "3.csv", "20260113-3.csv", "export.done"} {
+		runFixture(t, func(f *fixture) {
+			f.truncateUnusedFile("lane1.csv", "lane2.csv")
+			f.appendText(name, "")
+			f.requireGaps(3*rotationDelay, 0)
+		})
+	}
+}
+
+// The listings are those of a journal with that name that is written and truncated.
+func TestTouchedMarkerWithAnUnknownNameMakesNoGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[0\] are gaps`) {
 		return
 	}
-	runFixture(t, func(f *fixture) {
-		f.truncateUnusedFile("lane1.csv", "lane2.csv")
-		f.appendText("lane3.csv", "")
-		f.requireGaps(3*rotationDelay, 0)
+	runWatcher(t, func(f *fixture) {
+		for range 2 {
+			f.appendText("export.fertig", "")
+			f.requireGaps(3 * rotationDelay)
+		}
+	})
+}
+
+// The listings are those of a loss beside a new, empty file.
+func TestEmptyCopyWithAnUnrelatedNameMakesNoGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[0\] are gaps`) {
+		return
+	}
+	runWatcher(t, func(f *fixture) {
+		f.appendText("unused.csv", "")
+		f.requireGaps(2 * copyDelay)
+		f.writeText("second", "")
+		f.writeText("unused.csv", "")
+		f.requireGaps(3 * rotationDelay)
 	})
 }
