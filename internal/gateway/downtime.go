@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/lane"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // downtimeState is the part of a checkpoint that describes the start of the recording.
@@ -43,7 +44,7 @@ func (e *engine) markDowntimes() {
 	if len(e.state.Activity) == 0 {
 		return
 	}
-	e.markFailedRefunds()
+	e.markMissingRefunds(e.failedBatchDays.refunds)
 	days := slices.Clone(e.failedBatchDays.all)
 	for _, downtime := range append(e.clock.listDowntimes(e.savedClock), e.refreshUnmeasuredRestarts()...) {
 		if !isCovered {
@@ -59,6 +60,43 @@ func (e *engine) markDowntimes() {
 	}
 	if len(days) > 0 {
 		e.markTradedDays()
+	}
+}
+
+// listDifferingRefundDays returns the unverified days whose control totals have other refunds or voids than the gateway.
+// An import follows its own refunds. The sign of a difference must not matter, since a remote caller could search for a
+// withheld refund with it.
+func (e *engine) listDifferingRefundDays() (days daySet) {
+	waitingVoidCounts := e.countWaitingVoids()
+	for day := range e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].intersect(e.state.UnverifiedDays).iterateDays {
+		differences := e.compareControlTotals(day, waitingVoidCounts[day])
+		count, hasOtherCount := differences["transaction_count"]
+		if e.state.Origins[day].Origins&anyImport == 0 &&
+			(differences["refund_cents"] != 0 || hasOtherCount && count != differences["footfall"]) {
+			days.add(day, day)
+		}
+	}
+	return days
+}
+
+// markMissingRefunds flags the days that a missing refund of each of days can revise, until that day is verified. Their
+// own control totals do not count it. They are all of its window, since the mark must not show the day of one basket.
+func (e *engine) markMissingRefunds(days daySet) {
+	for day := range days.subtract(e.state.VerifiedDays).iterateDays {
+		dayStart, _ := e.store.Calendar.GetDayBounds(day)
+		revised := slices.Clone(e.state.RevisedDays[day])
+		for saleDay := e.getFirstDoubtfulDay(dayStart.Unix()); saleDay < day; saleDay++ {
+			if e.state.Activity[saleDay] != nil {
+				revised.add(saleDay, saleDay)
+			}
+		}
+		if e.hasLanes(day) || slices.Equal(revised, e.state.RevisedDays[day]) {
+			continue
+		} else if e.state.RevisedDays == nil {
+			e.state.RevisedDays = map[cell.Day]daySet{}
+		}
+		e.state.UnverifiedDays.add(day, day)
+		e.state.RevisedDays[day], e.needsCheckpoint = revised, true
 	}
 }
 

@@ -60,27 +60,6 @@ func (s *session) addFailedBatches(group []*batch) {
 	s.saveFailedDays(days.join(s.uncommittedFailedDays))
 }
 
-// markFailedRefunds flags the days that a refund of a failed batch can revise, until its own day is verified. Their
-// own control totals do not count it. They are all of its window, since the mark must not show the day of one basket.
-func (e *engine) markFailedRefunds() {
-	for day := range e.failedBatchDays.refunds.subtract(e.state.VerifiedDays).iterateDays {
-		dayStart, _ := e.store.Calendar.GetDayBounds(day)
-		revised := slices.Clone(e.state.RevisedDays[day])
-		for saleDay := e.getFirstDoubtfulDay(dayStart.Unix()); saleDay < day; saleDay++ {
-			if e.state.Activity[saleDay] != nil {
-				revised.add(saleDay, saleDay)
-			}
-		}
-		if e.hasLanes(day) || slices.Equal(revised, e.state.RevisedDays[day]) {
-			continue
-		} else if e.state.RevisedDays == nil {
-			e.state.RevisedDays = map[cell.Day]daySet{}
-		}
-		e.state.UnverifiedDays.add(day, day)
-		e.state.RevisedDays[day], e.needsCheckpoint = revised, true
-	}
-}
-
 // forgetFailedDays follows a commit that has saved the marks of committed. It also allocates the file.
 func (s *session) forgetFailedDays(committed failedDays) {
 	if uncommitted := s.uncommittedFailedDays; len(committed.all) > 0 || !s.hasFailedDaysFile {

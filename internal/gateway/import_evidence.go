@@ -22,7 +22,7 @@ type importState struct {
 	// DoubledDays have watched receipts that a till has evidently posted too.
 	DoubledDays daySet `json:"doubled_days,omitempty"`
 	// RevisedDays has each imported day that is unverified or differs, with the other days that its refunds have changed.
-	// markFailedRefunds adds those that an unsaved refund would have changed.
+	// markMissingRefunds adds those that a missing refund would have changed.
 	RevisedDays map[cell.Day]daySet `json:"revised_days,omitempty"`
 	// RefundTimes has, for those days, the ascending Unix times of the imports' returns and voids.
 	RefundTimes map[cell.Day][]int64 `json:"refund_times,omitempty"`

@@ -5,6 +5,9 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 func TestFailedSaveOfAReturnFlagsTheDayOfItsSale(t *testing.T) {
@@ -33,5 +36,53 @@ func TestFailedSaveOfAReturnFlagsTheDayOfItsSale(t *testing.T) {
 	s.settle()
 	if s.isFlagged(0) || s.isFlagged(1) {
 		t.Errorf("after the retry, the gaps are %q and %v is unverified", s.formatGaps(), s.GetStatus().Unverified)
+	}
+}
+
+// newStoreAfterDowntime has 20 sales and a downtime on day 1, which has ended.
+func newStoreAfterDowntime(t *testing.T) *testStore {
+	s := newVerifiedStore(t)
+	s.send(newSales("second", 20, 35*time.Hour)...)
+	s.config.ManualTime = s.clock.now.Add(time.Hour)
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	s.advanceTo(3 * oneDay)
+	return s
+}
+
+func TestTotalsThatShowARefundOfADowntimeFlagTheDayOfItsSale(t *testing.T) {
+	const refundTime = 36*time.Hour + time.Minute
+	for name, c := range map[string]struct {
+		dropped  simulate.Transaction
+		totals   ControlTotals
+		expected string
+	}{
+		"return": {newReturn("r", "first-0", refundTime, 100),
+			ControlTotals{SalesCents: new(int64(2000)), RefundCents: new(int64(100))}, "0..1"},
+		"void": {newVoid("v", "first-0", refundTime),
+			ControlTotals{Footfall: new(int64(20)), TransactionCount: new(int64(21))}, "0..1"},
+		"sale": {newSale("s", refundTime, 100),
+			ControlTotals{Footfall: new(int64(21)), TransactionCount: new(int64(21))}, "1..1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStoreAfterDowntime(t)
+			_, err := s.CloseDay(getTestDay(1), c.totals, localCaller)
+			s.requireNoError(err)
+			s.requireUnverifiedDays(c.expected)
+			s.closeWithTotals(0, 3000, 0, 30)
+			s.requireUnverifiedDays(c.expected)
+			s.send(c.dropped)
+			s.settle()
+			s.requireUnverifiedDays("")
+		})
+	}
+}
+
+// The input is that of an ordinary restart.
+func TestRefundThatADowntimeDropsFlagsItsSaleWithoutTotals(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is exact without the refund of its sale`) {
+		return
+	}
+	if !newStoreAfterDowntime(t).isFlagged(0) {
+		t.Error("day 0 is exact without the refund of its sale")
 	}
 }
