@@ -190,6 +190,22 @@ func (h *history) appendToHeldFile() {
 	}
 }
 
+// moveOpenFileAway moves a journal to another directory during a downtime, and loses the sale that it gets a day later.
+func (h *history) moveOpenFileAway() {
+	h.appendText("open", h.encodeText(h.csvEncoding, h.prolog+h.sellReceipt(8)))
+	h.sleep(2 * rotationDelay)
+	if !h.isRunning || h.hasCrashed() {
+		return
+	}
+	h.stopRelay(true)
+	h.moveFile("open", filepath.Join(h.TempDir(), "open"))
+	h.startRelay()
+	h.endReceipts()
+	h.clockLead.Add(int64(oneDay))
+	h.sellReceipt(8)
+	h.sleep(2 * pollInterval)
+}
+
 // exportUnderAnotherLane writes two exports, of which the second repeats receipts of the first.
 func (h *history) exportUnderAnotherLane() {
 	if h.format == "csv" {
@@ -306,6 +322,7 @@ func (h *history) runStep() {
 			step{"crash in a commit", 1, func() { h.scheduleCrash(1 + h.random.IntN(3)) }},
 			step{"tear", 1, func() { h.remainder = "" }},
 			step{"truncate spare", 1, h.truncateSpareJournal},
+			step{"move open file away", 1, h.moveOpenFileAway},
 			step{"export under another lane", 1, h.exportUnderAnotherLane},
 			step{"malformed refund", 1, h.writeMalformedRefund},
 			step{"wrong clock", 1, h.rebootUnderWrongClock},

@@ -45,6 +45,9 @@ func (w *Watcher) applyListing(current listing) {
 			w.forgetFile(file)
 			continue
 		}
+		if !listed.isPresent && listed.handle == nil && current.isInterrupted {
+			w.noteMissingJournal(file, lastSeenAt)
+		}
 		file.isInterrupted = current.isInterrupted || file.isInterrupted && !file.Unread.isEmpty()
 		w.markers.addMarkers(file.Markers, file)
 		w.applyStatus(file, current.files)

@@ -4,12 +4,16 @@ package watch
 // record lets the next process open it again.
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"syscall"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -111,4 +115,82 @@ func (f *watchedFile) isAbandoned(listedFiles map[fileID]listedFile) bool {
 		}
 	}
 	return !mayBeOpen
+}
+
+// missingJournals have left the directory unobserved, and no handle follows them. Their tills may still write to them,
+// so each day is a gap until they have successors.
+type missingJournals struct {
+	// Names has a slash after each name, which keeps directoryState comparable.
+	Names string `json:"names"`
+	// FlaggedAt is a store time of the last day that is a gap.
+	FlaggedAt time.Time `json:"flagged_at"`
+}
+
+// removeNames removes the names that hasSuccessor accepts.
+func (m *missingJournals) removeNames(hasSuccessor func(name string) bool) {
+	var remaining strings.Builder
+	for name := range strings.FieldsFuncSeq(m.Names, func(r rune) bool { return r == '/' }) {
+		if !hasSuccessor(name) {
+			remaining.WriteString(name + "/")
+		}
+	}
+	if m.Names = remaining.String(); m.Names == "" {
+		*m = missingJournals{}
+	}
+}
+
+// noteMissingJournal precedes the loss of file, which the listing at lastSeenAt had. A till that wrote it at once, and
+// has not touched it since, does not have it open.
+func (w *Watcher) noteMissingJournal(file *watchedFile, lastSeenAt time.Time) {
+	mayBeJournal := file.IsJournal || file.Status.Size > 0 && !file.HasReadError
+	if !mayBeJournal || !file.IsAppended && lastSeenAt.Sub(file.WrittenAt) >= dayEndMargin {
+		return
+	}
+	for _, other := range w.files {
+		if other.Status.Name == file.Status.Name && other.IsJournal && other.WrittenAt.After(file.WrittenAt) {
+			return
+		}
+	}
+	missing := &w.state.Missing
+	missing.FlaggedAt, w.missingFoundAt = cmp.Or(missing.FlaggedAt, w.state.StoreTime), w.listedAt
+	if !strings.Contains("/"+missing.Names, "/"+file.Status.Name+"/") {
+		missing.Names += file.Status.Name + "/"
+	}
+}
+
+// serialPattern matches a date or a serial number in a name, and digitPattern any digit.
+var serialPattern, digitPattern = regexp.MustCompile(`\d{3}`), regexp.MustCompile(`\d`)
+
+// noteSuccessor follows the read of a receipt of file. A till that names its files by date or number does not keep one
+// open, so a new name succeeds those, unless it is that of another journal's copy.
+func (w *Watcher) noteSuccessor(file *watchedFile) {
+	if w.state.Missing.Names == "" {
+		return
+	}
+	isNew := !file.namedAt.IsZero() && !file.namedAt.Before(w.missingFoundAt)
+	for _, other := range w.files {
+		isNew = isNew && (other == file || !file.mayBeCopyOf(other.Status.Name))
+	}
+	w.state.Missing.removeNames(func(name string) bool {
+		return name == file.Status.Name || isNew && (serialPattern.MatchString(name) ||
+			digitPattern.ReplaceAllString(name, "") == digitPattern.ReplaceAllString(file.Status.Name, ""))
+	})
+}
+
+// flagMissingJournals adds a loss for the days that have begun while a journal is missing.
+func (w *Watcher) flagMissingJournals() {
+	missing, calendar := &w.state.Missing, w.Options.Catalog.Stores[0].Calendar
+	if missing.Names == "" {
+		return
+	}
+	day, _ := calendar.GetSlot(missing.FlaggedAt)
+	if _, end := calendar.GetDayBounds(day); !w.state.StoreTime.Before(end) {
+		name, _, _ := strings.Cut(missing.Names, "/")
+		w.losses = append(w.losses, loss{
+			period: period{}.include(end, w.state.StoreTime),
+			reason: name + " has left the directory unobserved, and its till may still write to it; " +
+				"move it back, or put any journal under its name",
+		})
+		missing.FlaggedAt = w.state.StoreTime
+	}
 }

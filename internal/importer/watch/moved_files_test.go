@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/cell"
 )
 
 func (f *fixture) openJournal() *os.File {
@@ -91,9 +91,6 @@ func TestArchivedFilesHaveABoundedNumberOfAnnotations(t *testing.T) {
 }
 
 func TestWriteToAFileThatLeftTheDirectoryMeanwhileIsSavedOrAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `saved nothing after the write`) {
-		return
-	}
 	runFixture(t, func(f *fixture) {
 		handle := f.openJournal()
 		f.stop()
@@ -108,4 +105,33 @@ func TestWriteToAFileThatLeftTheDirectoryMeanwhileIsSavedOrAGap(t *testing.T) {
 			t.Error("the watcher saved nothing after the write, expected its receipt or a gap")
 		}
 	})
+}
+
+func TestEachDayIsAGapUntilAMissingJournalHasASuccessor(t *testing.T) {
+	for names, isSuccessor := range map[[2]string]bool{
+		{"journal", "journal"}: true, {"20260113.jsonl", "20260115.jsonl"}: true, {"shift9", "shift10"}: true,
+		{"journal", "other"}: false, {"20260113.jsonl", "other.1"}: false, {"journal", "20260115.jsonl"}: false,
+	} {
+		expected := []cell.Day{-1, 0, 1, 2}
+		if !isSuccessor {
+			expected = append(expected, 3)
+		}
+		runFixture(t, func(f *fixture) {
+			f.appendText("other", formatLines(2))
+			f.appendText(names[0], formatLines(1))
+			f.startWatcher()
+			f.requireGaps(3 * rotationDelay)
+			f.stop()
+			f.archiveFile(names[0])
+			f.startWatcher()
+			f.requireGaps(3*rotationDelay, -1, 0)
+			f.kill()
+			f.clockLead.Store(int64(2 * oneDay))
+			f.startWatcher()
+			f.appendText(names[1], formatLines(3))
+			f.requireGaps(3*rotationDelay, -1, 0, 1, 2)
+			f.clockLead.Store(int64(3 * oneDay))
+			f.requireGaps(3*rotationDelay, expected...)
+		})
+	}
 }

@@ -292,6 +292,7 @@ func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal, omit
 	}
 	if last != nil {
 		w.markJournal(file)
+		w.noteSuccessor(file)
 		w.markers.replaceMarkers(file, append(markers, newReceiptMarker(last)))
 	}
 	// A cut file can lack receipts of any time from that of its latest part on.

@@ -57,6 +57,8 @@ type directoryState struct {
 	observation
 	// Doubt has the times of the losses that still wait for a copy. A restart makes it a gap.
 	Doubt period `json:"doubt,omitzero"`
+	// Missing has the journals that tills may be writing elsewhere.
+	Missing missingJournals `json:"missing,omitzero"`
 	// MinResidence is the shortest time for which a file has stayed in the directory, or 0 if none has left it.
 	MinResidence time.Duration `json:"min_residence,omitzero"`
 	// Scheme is that of the last start. HasOtherSchemes is set once there has been another.
@@ -177,8 +179,8 @@ func (w *Watcher) saveState(isFinal bool) error {
 	for _, lost := range w.losses {
 		w.state.Doubt = w.state.Doubt.join(lost.period)
 	}
-	if !w.state.Doubt.isEmpty() && w.state.Doubt != w.savedState.Doubt {
-		w.savedState.Doubt = w.state.Doubt
+	if !w.state.Doubt.isEmpty() && (w.state.Doubt != w.savedState.Doubt || w.state.Missing != w.savedState.Missing) {
+		w.savedState.Doubt, w.savedState.Missing = w.state.Doubt, w.state.Missing
 		stageValue(directoryAnnotation, w.savedState)
 	}
 	timeless := w.state

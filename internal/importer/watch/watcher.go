@@ -83,6 +83,8 @@ type Watcher struct {
 	formerContents                []formerContent
 	legacyAnnotations             map[string][]byte
 	obsoleteAnnotations           map[string]bool
+	// missingFoundAt is when a listing last lacked a journal of state.Missing.
+	missingFoundAt time.Time
 	// hadOtherNames is set if a listing of an unknown time has had other names. A later one shows the downtime.
 	hadOtherNames bool
 	// savedListingAt is when the last listing was made whose processing met no error.
@@ -173,6 +175,7 @@ func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore 
 	if err != nil {
 		return false, err
 	}
+	w.flagMissingJournals()
 	hasMore, err = w.advanceFiles(ctx)
 	if err == nil {
 		err = w.settleLosses()
