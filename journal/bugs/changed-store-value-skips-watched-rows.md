@@ -6,10 +6,14 @@
 
 **Cause.** Only a file without any record of this store was refused.
 
-**Fix.** A journal is unreadable if ten or more of its receipts are all this store's, and an unlisted value then continues a lane's numbers. Its position stays, so a corrected mapping loses nothing.
+**First fix.** A journal was unreadable if ten or more of its receipts were all this store's, and an unlisted value then continued a lane's numbers. That missed restarted numbers and short files.
+
+**Fix.** It is unreadable while its first unlisted value begins at or after this store's last record, within 10 minutes, and no record of this store has followed on that lane. A chain's file that is ordered by store goes back in time there, and one that is ordered by time resumes. The position stays, so a corrected mapping loses nothing.
 
 **Not chosen.** Refusing each unlisted value: a file of the whole chain is valid input.
 
-**Cost.** A chain that numbers all stores' receipts in one series can have to list its other stores. A change that also restarts the numbers, or within a file's first ten receipts, looks like another store.
+**Cost.** A chain's journal that begins with this store waits for its next record. If none comes, the mapping must list that other store.
+
+**Open.** In a journal that has had other stores, a changed value looks like a store that opens after this one has closed. `watch.TestChangedStoreValueInAJournalOfTheWholeChainIsNoticed` is marked.
 
 **Tests.** `watch.TestJournalThatContinuesUnderAnotherStoreValueWaitsForTheMapping`.

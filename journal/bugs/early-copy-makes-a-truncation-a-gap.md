@@ -11,3 +11,5 @@
 **Failed attempt.** inotify, as evidence that nothing was appended. With the file open in both programs, a truncation gave one `IN_MODIFY`, and so did an append with a truncation: the kernel merges equal unread events. A prompt reader would only shorten the interval.
 
 **Test.** `watch.TestEarlyCopyOfAnIdleFileMakesNoGap`, marked as a known bug.
+
+**Second reading.** A second developer (a model) tried to refute this with two inotify watches, on the file and on its directory. Their events alternate, so the kernel merges none: a truncation gave 2 events, and an append with a truncation 4. But a truncation that is followed by a header also gave 4, and the same bytes as an append with a truncation to the header. Writes of another machine to a shared directory give no event at all. So a count could not remove the flag safely, and the argument stands.

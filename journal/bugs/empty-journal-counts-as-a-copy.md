@@ -5,5 +5,6 @@
 - **Cause.** An empty copy ends that loss, and any other empty file that was read passed for one.
 - **Fix.** The copy's name must extend the original's, or be new in the directory. A journal that has been seen to grow is no copy.
 - **Cost.** On a day without sales, a rotation that overwrites a copy with an unrelated, fixed name makes a gap.
-- **What remains.** An empty file with a new name that is created within a minute still passes for the copy, since a real one looks the same. `watch.TestNewEmptyJournalOfAnotherLaneIsNoCopy` is expected to fail.
-- **Tests.** `watch.TestEmptyJournalOfAnotherLaneIsNoCopy`, `watch.TestEachReceiptCountsOnceOrItsDayIsAGap`
+- **Second fix.** Any empty file with a new name still passed for the copy. A second developer (a model) narrowed that to a name that is only a date, which names no lane.
+- **What remains.** A real empty copy with an unrelated name makes a false gap. `watch.TestEmptyCopyWithAnUnrelatedNameMakesNoGap` is expected to fail.
+- **Tests.** `watch.TestEmptyJournalOfAnotherLaneIsNoCopy`, `watch.TestNewEmptyJournalOfAnotherLaneIsNoCopy`, `watch.TestEachReceiptCountsOnceOrItsDayIsAGap`

@@ -8,3 +8,4 @@
 - **Considered, not built.** Letting a gateway's reply refute the pause. A gateway on the suspended host whose clock is not corrected yet gives the same reply, and a claim cannot be retracted. Where both relays' clocks step, those of the gateways beside them step too.
 - **Method.** The clocks of a `synctest` bubble cannot diverge, so the test passes a wall clock step to `isPause` and applies its verdict.
 - **Test.** `relay.TestForwardClockStepOfBothRelaysFlagsNothing`, expected to fail.
+- **Second reading.** A second developer (a model) tried to refute this, by reasoning. The kernel reports that a clock was set, and a time daemon its offset, but both also follow a resumption. The relays cannot time each other, since one host can suspend both. Both histories are flagged, and `tills_retry` or totals end that, so the argument stands.

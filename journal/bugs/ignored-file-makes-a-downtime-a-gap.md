@@ -11,3 +11,5 @@
 **Two histories.** In both, the relay stops and a lock file is created at noon. In one, an export also arrives at 10:00 and is archived at 11:00. The names, sizes and times of all files and of the directory are then equal. Comparing the directory's time with the lock file's birth time explains only the last change, so it is no evidence.
 
 **Test.** `watch.TestIgnoredFileMakesNoDowntimeAGap`, marked as a known bug.
+
+**Second reading.** A second developer (a model) tried to refute this, by reasoning. A directory has no portable count of its changes, and inode numbers are reused, so neither shows the export. That no file has ever left the directory is only a heuristic, which may not remove a flag. The argument stands.

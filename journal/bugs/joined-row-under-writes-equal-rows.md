@@ -13,3 +13,5 @@
 **Failed attempts.** Rejecting every such receipt would make each day a gap for a till with that offer, and the key could no longer end it. Excusing the receipt if the file has other equal rows would excuse it in nearly every file of a till that needs the key. Requiring a second receipt with that offer would reject the ordinary days on which it sells once.
 
 **Tests.** `importer.TestTwoForOneBesideOtherEqualRows`, `importer.TestJoinedRowsBesideADiscountAddNoUnits`, and `importer.TestJoinedRowBesideADiscountAddsNoUnit`, which is marked.
+
+**Second reading.** A second developer (a model) tried to refute this, by reasoning. A join would usually repeat the neighbors of that receipt too, or step back in time, but two exports that overlap in one second do neither. The totals' cents and counts are equal in both histories, and a flag cannot name units alone. The offer is an ordinary day, so the argument stands.

@@ -12,3 +12,4 @@
 - **Not built.** Refusing sales after a boot until the peer has saved the new incarnation. The snapshot would then be noticed, but a survivor that reboots beside a dead peer would refuse every sale, and a relay without a peer or an offline till has no witness at all.
 - **Files that are overwritten in place.** `cp -a` keeps the creation and modification times, and changes only the inode's change time. So does the `chown -R` that many containers run at each start. But such a restore leaves the files that the backup lacks, so an empty file now has a recent sequence number in its name. It is renewed at each open and close, and once a minute, so a restore is missed only if all lost lines are of the last minute before a crash, or if the tool also deletes that file.
 - **Test.** `relay.TestNoClaimCoversARefusedOrLostLine`, `relay.TestGatewayWitnessesARelayThatItsSnapshotLacks`, `outbox.TestBackupThatOverwritesTheFilesInPlaceCoversNoEarlierTime`. `relay.TestRebootOnADiskSnapshotFlagsTheLostSale` is expected to fail.
+- **Second reading.** A second developer (a model) tried to refute this, by reasoning. A peer could testify that the machine was off only if that differed from a partition, and both leave its connections unanswered. Counters outside the disk, such as a TPM's resets or a drive's power cycles, are missing or restored with a virtual machine. The till has the only other trace, and a plain HTTP till reports none. The other history is each night, so the argument stands.

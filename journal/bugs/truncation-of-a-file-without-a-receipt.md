@@ -7,5 +7,6 @@
 - **Cost.** A touched marker makes a gap if it has the exports' extension, or if no export has been seen yet. `--watch-pattern` excludes it.
 - **Considered, not built.** Telling `touch` from a truncation by the access time. A marker that a shell truncates does not have that sign, and the copy of a rotation can set it in the truncation's clock tick, although it did not in 50 trials.
 - **Regression before the commit.** The loss was saved without the file's new time, so a restart found the modification again and flagged the day before too.
-- **What remains.** `lane.b`, written and truncated beside `lane.a`, has the same listings as a touched `export.done` beside `export.csv`, whose days are ordinary. `watch.TestTruncationOfAFileThatIsNamedLikeAMarkerIsAGap` is expected to fail.
+- **Second fix.** `lane.b`, written and truncated beside `lane.a`, has the same listings as a touched `export.done` beside `export.csv`, and was not flagged. A second developer (a model) noted that the names differ, and reversed the presumption: a file is a marker only if its name ends in a marker's word.
+- **What remains.** A marker with another name makes a false gap until `--watch-pattern` excludes it. `watch.TestTouchedMarkerWithAnUnknownNameMakesNoGap` is expected to fail.
 - **Tests.** `watch.TestTruncationOfAFileThatNeverHasAReceiptIsAGap`, `watch.TestTruncationOfAnUnusedLanesFileIsAGap`, `watch.TestRotationOfAnUnusedLanesFileMakesNoGap`, `watch.TestMarkerOfExportsThatAreMovedAwayMakesNoGap`

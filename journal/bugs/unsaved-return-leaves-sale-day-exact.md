@@ -6,5 +6,5 @@
 - **Fix.** `failed-days` also has the days of failed refunds. The traded days of the window before each are its `RevisedDays`, as for an import, so they are unverified until the refund's day is verified.
 - **Rejected.** Adding the window to the failed days: the totals of a sale's day do not count its later refunds, so they would end the flag without evidence. Flagging only the sale's day would show the day of one basket.
 - **Cost.** Without `tills_retry`, a failed batch with a refund flags a window until one day's totals agree. The file has 24 ranges a set, not 32.
-- **Not changed.** A return that a till drops during a downtime still flags only its own day. The gateway has no sign of it, and the rule would flag a window after each restart.
+- **See also** [a refund that a till drops during a downtime](dropped-refund-leaves-sale-day-exact.md).
 - **Tests.** `gateway.TestFailedSaveOfAReturnFlagsTheDayOfItsSale`

@@ -10,6 +10,6 @@
 
 **Cost.** A few imported receipts among a till's timely ones of the same lane and form now count as the till's.
 
-**Second fix.** A till that uploaded plain numbers nightly leaves the same log as an import. But its refund has an id of that series, and names one, so [the series is its own](../decisions/series-of-unmarked-ids.md).
+**Open.** A till that uploaded plain numbers nightly leaves the same log as an import. Taking the series for its own [hid a lost refund](series-of-ids-removed-flags.md), so both are flagged, and the second test is marked.
 
 **Tests.** `gateway.TestOneLateSaleMakesNoUnmarkedImport`, `gateway.TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport`.

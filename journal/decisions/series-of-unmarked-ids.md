@@ -15,8 +15,14 @@ Records of 0.5.0 have no [origin](derived-ids.md). A refund flagged their days b
 The first version compared a till's new sales with the late records of its own series, and made a replay's equal sales conflicts. Within one series, the ids now decide.
 It also flagged a recorded directory whose till had replayed its journal. An undated series with a day of mostly timely records is now a till's from the upgrade on. That directory had no such day, so a till's duplicate continues a series too.
 
+## Second reading
+
+A second developer (a model) found that this rule removed flags by a heuristic, which no rule may do. See [the bug](../bugs/series-of-ids-removed-flags.md).
+Only a series with letters now counts as a till's. Those had no flag before, and are what most tills have.
+
 ## Costs and what remains
 
-- An import and a till that both use plain numbers, but other ones, are one series. The till's refund of an imported sale then flags nothing, and its copy of one counts on a day that is unverified or differs from its totals. A nightly upload leaves the same log, and is the ordinary case. `gateway.TestVoidUnderOtherPlainNumbersFlagsTheDayOfAnUnmarkedImport` is marked.
+- A till that uploaded plain or dated numbers nightly is taken for an import. Sending the unknown sale ends the flag, but a refund of another store's sale has no remedy. `gateway.TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport` is marked.
+- An import and a till with the same letters and other numbers are one series, and the till's refund flags nothing. Flagging that would flag every till that has uploaded a day late. `gateway.TestVoidUnderOtherNumbersOfOneLetterFlagsTheDayOfAnUnmarkedImport` is marked.
 - A till's lane with a watcher's spelling that has not traded since the upgrade is flagged by another lane's refund of an undated id.
 - A till's id is parsed once more while a series remains, which is one correction window.
