@@ -63,7 +63,7 @@ func (e *engine) markDowntimes() {
 	}
 }
 
-// listDifferingRefundDays returns the unverified days whose control totals have other refunds or voids than the gateway.
+// listDifferingRefundDays returns the unverified days whose totals have other refunds or voids than the gateway.
 // An import follows its own refunds. The sign of a difference must not matter, since a remote caller could search for a
 // withheld refund with it.
 func (e *engine) listDifferingRefundDays() (days daySet) {

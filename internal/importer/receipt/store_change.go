@@ -41,7 +41,8 @@ func (s *Source) NoteStoreValue(value, lane string, instant time.Time) {
 		if change.ownLanes == nil {
 			change.ownLanes = map[string]bool{}
 		}
-		if change.lastOwnTime = instant; !change.ownLanes[lane] {
+		change.lastOwnTime = instant
+		if !change.ownLanes[lane] {
 			change.ownLanes[strings.Clone(lane)] = true
 		}
 	case change.ownLanes == nil || s.StoreAliases[mapping.NormalizeCode(value)] != "" ||

@@ -134,7 +134,8 @@ func (m *missingJournals) removeNames(hasSuccessor func(name string) bool) {
 			remaining.WriteString(name + "/")
 		}
 	}
-	if m.Names = remaining.String(); m.Names == "" {
+	m.Names = remaining.String()
+	if m.Names == "" {
 		*m = missingJournals{}
 	}
 }
