@@ -12,6 +12,8 @@ An independent tester (a model) found three cases. In each, an offline store was
 
 **Wrong guess.** The first design had only larger margins, and a rule for replicas with no state. It missed a survivor that holds the previous loss's promise and no later version, for which R7 makes no new promise.
 
+The first R8 took a gateway's new write for an old disk's if a recovering replica saved it first, and refused the store again (seed 70381 of `TestOutdatedFormerReplicasHideNoMajorityLoss`). An epoch that a ready quorum has granted is now exempt.
+
 **Test.** `simulation.TestNoOldDiskEndsTheRefusalAfterRepeatedLosses` draws up to 11 earlier losses, a restore or a total loss, and the returning disk. It passed 3,000 seeds, and catches three planted bugs, one for each part of the rule.
 `cases.TestReplacedNodeFromBeforeATotalLossIsNoCurrentStateOfANewGateway` covers a new gateway.
 The simulation's gateways save no epoch, so it does not require an epoch to have one claimant across a loss.

@@ -17,9 +17,14 @@ func (n *Node) showsRestore(s *store, stateEpoch uint64, promise crdt.Promise) b
 	return crdt.IsRestored(max(stateEpoch, n.catalog.Stores[s.code].AcceptedEpoch), promise.Epoch)
 }
 
-// lacksCurrentState reports whether R8 applies to a state of s that a ready member lacks.
-func (n *Node) lacksCurrentState(s *store) bool {
+// lacksCurrentState reports whether R8 applies to a state of stateEpoch. It does not if a ready quorum has granted that
+// epoch, since the state is then a gateway's new write.
+func (n *Node) lacksCurrentState(s *store, stateEpoch uint64) bool {
 	ready := s.selectReady()
+	voters := s.selectEntries(func(e *entry) bool { return e.promise.Epoch == stateEpoch && e.promise.Claimant != 0 })
+	if s.shard.IsQuorum(ready & voters) {
+		return false
+	}
 	holders := s.selectEntries(func(e *entry) bool {
 		return e.head != crdt.Head{} && !e.wasEmpty && !n.showsRestore(s, e.head.Epoch, e.promise)
 	})
@@ -40,7 +45,8 @@ func (s *store) predatesHistory(summary *wire.Summary) bool {
 // defersRepair reports whether R8 keeps a ready replica from applying delta yet, and starts the promise if it can.
 func (n *Node) defersRepair(s *store, delta *wire.Delta) bool {
 	summary := delta.GetSummary()
-	if !s.local.isReady || s.shard.hasSoleReplica() || !n.lacksCurrentState(s) && !s.predatesHistory(summary) ||
+	if !s.local.isReady || s.shard.hasSoleReplica() ||
+		!n.lacksCurrentState(s, summary.GetEpoch()) && !s.predatesHistory(summary) ||
 		crdt.CheckOrder(s.local.head, delta) != nil || n.showsRestore(s, summary.GetEpoch(), s.local.promise) ||
 		IsFinal(summary, &n.catalog.Stores[s.code]) {
 		return false

@@ -82,6 +82,9 @@ func (n *Node) startQueuedWrite(s *store) {
 	for _, e := range s.entries {
 		if e.promise.Epoch > promise.Epoch {
 			promise = e.promise
+			if !e.isReady && n.lacksCurrentState(s, promise.Epoch) {
+				promise.Claimant = 0 // R8 must not take an old disk's claim for a new one.
+			}
 		}
 	}
 	for _, former := range s.formers { // Without its promise, a state from a backup would look current.

@@ -1,6 +1,7 @@
 package cases
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -245,8 +246,10 @@ func TestRestoreReusesNoLostRevision(t *testing.T) {
 	backups, oldOutput := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory)
 	backups.createBackup()
 	s.Kill()
-	renameRegion(f.Chain)
-	f.applyChain()
+	for index := range 4 { // The fixture signs a restore for each aggregator.
+		f.Chain.Regions[0].Name = fmt.Sprint("name ", index)
+		f.applyChain()
+	}
 	readRevision := func() uint64 { return f.loadBundle(f.Aggregators[0].BundleDirectory).Catalog.Revision }
 	lostRevision := readRevision()
 	backups.restoreWithOutputDirectory(oldOutput)

@@ -116,7 +116,7 @@ func TestVersionRisesAtARestoreAfterMajorityLosses(t *testing.T) {
 	f, s := startTradingStore(t, getTime(0, 10))
 	backups := newBackupDirectory(f)
 	backups.createBackup()
-	for hour := range 2 {
+	for hour := range 4 { // The fixture signs a restore for each aggregator, which triples its margin.
 		f.loseMajority()
 		s.tradeUntil(getTime(0, 12+2*hour))
 		s.waitUntilAcked()
