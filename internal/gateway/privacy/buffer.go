@@ -79,13 +79,16 @@ type entry struct {
 	awaitsPosting bool
 	// hidesSigns is set if the entry's only line is a total. Its caveats must not depend on the signs of the lines that it
 	// sums, or they would show whether one basket had a coupon.
-	hidesSigns   bool
-	shopperIndex int32 // Valid during a run only.
-	sequence     uint64
-	shopper      basket.Shopper
-	receivedAt   int64
-	footfall     int64
-	lines        []line // Ascending by product, without duplicates.
+	hidesSigns bool
+	// followsEarlyClose is set for a sale that arrived in the late window of a day that had closed early, and so missed
+	// its reserve. The idle release does not force it, or a remote close would decide what that release discloses.
+	followsEarlyClose bool
+	shopperIndex      int32 // Valid during a run only.
+	sequence          uint64
+	shopper           basket.Shopper
+	receivedAt        int64
+	footfall          int64
+	lines             []line // Ascending by product, without duplicates.
 }
 
 // line is the sum of one transaction's lines in one category.
@@ -211,6 +214,7 @@ func (b *Buffer) applyArrival(added *arrival) {
 				added.sequence, b.lastSequence))
 		}
 		b.lastSequence, b.lastReceivedAt = added.sequence, added.receivedAt
+		added.followsEarlyClose = slices.Contains(b.earlyClosedDays, added.day)
 		b.sales = append(b.sales, added.entry)
 		b.addReserveCents(&added.entry, added.sumCents())
 	case returnArrival:

@@ -46,6 +46,7 @@ func (b *Buffer) sumExpiredEntries(day cell.Day) {
 		}
 		sum := &sums[indexes[key]]
 		sum.footfall += e.footfall
+		sum.followsEarlyClose = sum.followsEarlyClose || e.followsEarlyClose
 		for _, l := range e.lines {
 			sum.lines[0].Amount = sum.lines[0].Add(l.Amount)
 		}

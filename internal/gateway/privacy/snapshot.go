@@ -14,7 +14,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
-const snapshotVersion = 5
+const snapshotVersion = 6
 
 // ErrMalformedSnapshot reports input that AppendSnapshot cannot have produced under the catalog.
 var ErrMalformedSnapshot = errors.New("malformed fold snapshot")
@@ -161,7 +161,7 @@ func (c *snapshotCodec) codeEntry(e *entry) {
 	if c.version == 1 {
 		e.day = c.postings.addRange(cell.DayRange{First: e.day, Last: c.readSpanEnd(e.day)})
 	}
-	c.codeFlags(&e.isReturn, &e.isPartlyReleased, &e.isWithheld, &e.awaitsPosting, &e.hidesSigns)
+	c.codeFlags(&e.isReturn, &e.isPartlyReleased, &e.isWithheld, &e.awaitsPosting, &e.hidesSigns, &e.followsEarlyClose)
 	c.codeSequence(&e.sequence)
 	c.codeShopper(&e.shopper)
 	c.codeSigned(&e.receivedAt, &e.footfall)

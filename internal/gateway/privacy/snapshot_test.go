@@ -12,7 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/privacy"
 )
 
-const goldenPath = "testdata/fold-snapshot-v5.bin"
+const goldenPath = "testdata/fold-snapshot-v6.bin"
 
 var updateGolden = flag.Bool("update", false, "rewrite "+goldenPath)
 
@@ -74,6 +74,20 @@ func TestDayThatAnEarlierRuleFoldedGetsItsBreakdown(t *testing.T) {
 	s.expectCells(cell.ViewBreakdownIn, "7 d0c1 sales=1600", "7 d0c2 sales=1600", "7 sales=993")
 }
 
+func TestVersion5SnapshotDiffersOnlyInItsVersion(t *testing.T) {
+	snapshot, err := os.ReadFile("testdata/fold-snapshot-v5.bin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	buffer, err := privacy.DecodeSnapshot(snapshot, buildGoldenStore(t).catalog, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !bytes.Equal(buffer.AppendSnapshot(nil)[1:], snapshot[1:]) {
+		t.Error("the restored Buffer has another snapshot")
+	}
+}
+
 func TestVersion2SnapshotHasNoMinorPostings(t *testing.T) {
 	checkEarlierSnapshot(t, "testdata/fold-snapshot-v2.bin")
 }
@@ -125,7 +139,7 @@ func TestVersion1SnapshotReleasesAllThatItWithheld(t *testing.T) {
 func TestDecodeSnapshotRejectsMalformedInput(t *testing.T) {
 	s := buildGoldenStore(t)
 	snapshot := s.buffer.AppendSnapshot(nil)
-	inputs := [][]byte{append(bytes.Clone(snapshot), 0), append([]byte{6}, snapshot[1:]...)}
+	inputs := [][]byte{append(bytes.Clone(snapshot), 0), append([]byte{7}, snapshot[1:]...)}
 	for length := range snapshot {
 		inputs = append(inputs, snapshot[:length])
 	}
