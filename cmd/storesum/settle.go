@@ -13,7 +13,7 @@ func init() {
 		Short: "Release everything that the listed stores have recorded",
 		Long: "Release everything that the listed stores have recorded, and wait until a majority of replicas has it.\n" +
 			"A forced release closes the open hour and folds more sales than a normal one, so run it after closing time.\n" +
-			"From another machine it only closes the ended days, unless the store is idle for 24 hours.",
+			"From another machine it only closes the ended days.",
 		Example: "  storesum settle --chain-dir bundles --gateway S0001=10.1.0.5:7600\n" +
 			"  storesum settle --bundle /etc/storesum/bundle --gateway https://127.0.0.1:7600",
 		Args: cobra.NoArgs,

@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // The sale arrives within the late window, so without the settle it would leave with the day's reserve.
 func TestRemoteSettleLeavesNoLateBasketToTheIdleRelease(t *testing.T) {
-	if knownbug.ExpectFailure(t, "has published the late basket alone") {
-		return
-	}
 	s := newTestStore(t)
 	s.advanceTo(21 * time.Hour)
 	s.send(append(newSales("a", 30, 19*time.Hour), newSales("b", 30, 20*time.Hour)...)...)
@@ -28,5 +24,53 @@ func TestRemoteSettleLeavesNoLateBasketToTheIdleRelease(t *testing.T) {
 	s.requireCentralFootfall(61)
 	if before == 60 {
 		t.Error("the idle release has published the late basket alone")
+	}
+}
+
+func TestIdleReleaseWithholdsASaleThatFollowsAnEarlyClose(t *testing.T) {
+	for name, closeDay := range map[string]func(*testStore) error{
+		"remote settle": func(s *testStore) error {
+			_, err := s.SettleRemotely()
+			return err
+		},
+		"remote close": func(s *testStore) error {
+			_, err := s.CloseDay(getTestDay(0), ControlTotals{}, CloseOptions{})
+			return err
+		},
+	} {
+		newIdleStore := func(t *testing.T) *testStore {
+			s := newTestStore(t)
+			s.advanceTo(21 * time.Hour)
+			s.send(append(newSales("a", 30, 19*time.Hour), newSales("b", 30, 20*time.Hour)...)...)
+			s.advanceTo(oneDay + 10*time.Minute)
+			s.requireNoError(closeDay(s))
+			s.requireCentralFootfall(60)
+			s.send(newSales("late", 1, 20*time.Hour)...)
+			s.advanceTo(oneDay + 7*time.Hour)
+			_, err := s.SettleRemotely() // It writes a checkpoint, from which the restart reads the sale.
+			s.requireNoError(err)
+			s.replaceDisk(s.disk.CopyFiles())
+			s.advanceTo(4 * oneDay)
+			s.requireCentralFootfall(60)
+			if !newSummaryBuilder(s.central.Summary).withholding.contains(getTestDay(0)) {
+				t.Errorf("withholding is %v, expected day 0", s.central.Summary.Withholding)
+			}
+			return s
+		}
+		t.Run(name+", then trade", func(t *testing.T) {
+			s := newIdleStore(t)
+			s.advanceTo(4*oneDay + 11*time.Hour)
+			s.send(newSales("c", 30, 4*oneDay+10*time.Hour)...)
+			s.advanceTo(5*oneDay + 7*time.Hour)
+			s.requireCentralFootfall(91)
+		})
+		t.Run(name+", then a sale after the window and a settle", func(t *testing.T) {
+			s := newIdleStore(t)
+			s.send(newSales("later", 1, 20*time.Hour)...)
+			s.advanceTo(6 * oneDay)
+			s.requireCentralFootfall(61)
+			s.settle()
+			s.requireCentralFootfall(62)
+		})
 	}
 }

@@ -17,7 +17,6 @@ func (g *Gateway) Settle() (uint64, error) {
 }
 
 // SettleRemotely is Settle for a caller outside the store. It only closes the ended days, so it forces no release.
-// A day that closes early has no reserve for a late sale to join, which the idle release may then disclose.
 func (g *Gateway) SettleRemotely() (uint64, error) {
 	return g.updateState(func(e *engine) error {
 		return e.runRemoteRelease(privacy.RunOptions{ClosesEndedDays: true}, nil)

@@ -13,5 +13,5 @@
 Take a quiet store whose totals equal the central ones, and add one late sale. Once it is quiet again, the totals must be equal, and so differ from the earlier ones by that sale, in whatever cell it is put.
 The store cannot tell a long weekend from its last day. A longer timeout only moves the case. `gateway.TestQuietStoreRevealsNoTotalOfFewShoppers` pins that the sale has no hour or category.
 
-A remote caller can delay the idle release, by posting, and cannot bring it forward. It can [add a late sale to what that release shows](early-close-exposes-a-late-basket.md). The operator can make a store refuse sales for a day, with a `closed` date, and so make it idle.
+A remote caller can delay the idle release, by posting, and cannot bring it forward. Nor can it [add a late sale to what that release shows](early-close-exposes-a-late-basket.md). The operator can make a store refuse sales for a day, with a `closed` date, and so make it idle.
 That needs the root key, leaves a gap, and shows less than the nine invented shoppers that a till's token can post, so nothing was built against it.

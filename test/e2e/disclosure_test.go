@@ -136,8 +136,9 @@ func TestRemoteSettleForcesNothingWhileTheStoreTrades(t *testing.T) {
 		s.settleRemotely(0)
 	}
 	requireNoError(t, s.Restart(s.ctx))
-	s.setClock(getJanuaryTime(5, 0, 5)) // The settled day closes without its late window.
-	s.requireReleased(20)
+	s.setClock(getJanuaryTime(5, 0, 5)) // The day had not ended at those settles, so it keeps its late window.
+	s.requireReleased(0)
+	s.settleRemotely(20)
 
 	s.sendTransaction(getJanuaryTime(5, 10, 0), "", s.lines)
 	s.settleRemotely(20)

@@ -158,8 +158,8 @@ paths:
     post:
       summary: Release everything recorded so far
       description: >-
-        From another machine, it only closes the ended days, unless the gateway has run without a
-        transaction for 24 hours. From the store's machine without the local admin.token, it gets 403.
+        From another machine, it only closes the ended days.
+        From the store's machine without the local admin.token, it gets 403.
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}

@@ -114,7 +114,8 @@ func (r *run) bookRemainder(plan *dayPlan, posted carryover) bool {
 		items := slices.Concat(posted.listItems(), plan.remainder, listPartItems(absorbed))
 		plan.parts = append(others, r.newPart(getDayKey(plan.day), items))
 	case r.isForced && (len(plan.parts) > 0 || r.hasSales(plan.day)):
-		plan.forced = slices.Concat(plan.forced, posted.listItems(), plan.remainder)
+		plan.forced = slices.DeleteFunc(slices.Concat(plan.forced, posted.listItems(), plan.remainder),
+			func(i item) bool { return i.entry.followsEarlyClose && !r.IsSettle })
 	default:
 		return false
 	}

@@ -73,6 +73,8 @@ type checker struct {
 	isForced        bool
 	isSettled       bool
 	earlyClosedDays []cell.Day
+	// followsEarlyClose marks the sales that arrived in the late window of a closed day.
+	followsEarlyClose map[*event]bool
 	// isDisturbed marks the days that need not be exact: those with a void, or a sale after a close or a forced run.
 	isDisturbed map[cell.Day]bool
 	// wasFinal marks the days with sales that a run has seen closed, or has forced.
@@ -91,7 +93,7 @@ func checkHistory(t *testing.T, seed uint64, h *history, caseCounts map[string]i
 	c := &checker{
 		trace: traceHistory(t, h), t: t, minShoppers: h.catalog.Privacy.MinShoppers, caseCounts: caseCounts,
 		isDisclosed: map[*rawLine]bool{}, isDisturbed: map[cell.Day]bool{}, wasFinal: map[cell.Day]bool{},
-		exclusiveSales: map[cell.Key]int64{},
+		exclusiveSales: map[cell.Key]int64{}, followsEarlyClose: map[*event]bool{},
 	}
 	nextEvent := 0
 	for _, v := range c.versions {
@@ -104,7 +106,7 @@ func checkHistory(t *testing.T, seed uint64, h *history, caseCounts map[string]i
 		calendar := h.catalog.Stores[0].Calendar
 		hourStart, _ := calendar.GetSlotBounds(calendar.GetSlot(run.now.Add(-privacy.GracePeriod)))
 		c.isForced = run.kind == settleEvent || hourStart.Add(privacy.GracePeriod).Sub(c.lastArrival) >= privacy.IdleTimeout
-		c.isSettled = c.isSettled || run.kind == settleEvent || run.kind == remoteSettleEvent
+		c.isSettled = c.isSettled || run.kind == settleEvent
 		if c.isSettled {
 			c.earlyClosedDays = append(c.earlyClosedDays, c.getDay(run.now.Add(-5*time.Minute))-1)
 		}
@@ -160,13 +162,20 @@ func (c *checker) recordEvent(e *event) {
 		return
 	}
 	c.recorded = append(c.recorded, e)
+	if day := e.transaction.Day; e.kind == saleEvent && c.event != nil && c.isClosed(day) && !c.hasLateWindowEnded(day) {
+		c.followsEarlyClose[e] = true
+	}
 	if day := e.transaction.Day; e.kind == saleEvent && c.wasFinal[day] {
 		c.isDisturbed[day] = true
 	}
 }
 
 func (c *checker) isClosed(day cell.Day) bool {
-	return day < c.getDay(c.event.now.Add(-6*time.Hour-5*time.Minute)) || slices.Contains(c.earlyClosedDays, day)
+	return c.hasLateWindowEnded(day) || slices.Contains(c.earlyClosedDays, day)
+}
+
+func (c *checker) hasLateWindowEnded(day cell.Day) bool {
+	return day < c.getDay(c.event.now.Add(-6*time.Hour-5*time.Minute))
 }
 
 // findSaleLine returns the sale line that a refund line revises, or nil if the refund is unlinked.
