@@ -185,6 +185,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [A weekly breakdown, and where its cells live](decisions/weekly-breakdown.md)
 - [How often a remote caller can compare control totals](decisions/remote-comparisons.md)
 - [Folding unsent releases again](decisions/refolding-unsent-releases.md)
+- [A copy decides at its claim what may have left](decisions/quarantine-at-the-claim.md)
 
 ### Access and certificates
 

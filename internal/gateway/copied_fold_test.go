@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -118,9 +119,6 @@ func TestDetectedSnapshotFoldsNoHourAgain(t *testing.T) {
 }
 
 func TestSnapshotWithAnUnsentReleaseFoldsNoHourAgain(t *testing.T) {
-	if knownbug.ExpectFailure(t, "is a second fold of its hour") {
-		return
-	}
 	s := newLostFold(t, func(s *testStore) map[string][]byte { return s.disk.CopyFiles() })
 	s.replaceDisk(s.files)
 	s.tradeOffline()
@@ -138,9 +136,6 @@ func TestSnapshotWithoutALaterHeartbeatFoldsNoHourAgain(t *testing.T) {
 }
 
 func TestCopyOfAStoppedGatewayFoldsNoHourAgain(t *testing.T) {
-	if knownbug.ExpectFailure(t, "is a second fold of its hour") {
-		return
-	}
 	s := newLostFold(t, func(s *testStore) map[string][]byte {
 		s.syncCentral()
 		s.requireNoError(s.Close())
@@ -153,11 +148,88 @@ func TestCopyOfAStoppedGatewayFoldsNoHourAgain(t *testing.T) {
 	s.requireNoSecondFold(120)
 }
 
+// newStoppedCopy stops a store whose hour 9 is central and whose hour 10 is pending, and takes its files.
+func newStoppedCopy(t *testing.T) lostFold {
+	s := newTestStore(t)
+	s.advanceTo(10*time.Hour + 10*time.Minute)
+	s.send(slices.Concat(newSales("first", 30, 8*time.Hour), newSales("a", 30, 9*time.Hour))...)
+	s.send(newSales("b", 30, 10*time.Hour)...)
+	s.advanceTo(10*time.Hour + 20*time.Minute)
+	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 3))
+	s.requireNoError(s.Close())
+	return lostFold{testStore: s, files: s.disk.CopyFiles()}
+}
+
+func TestClaimShowsThatAMovedDirectoryIsACopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		runOffline       func(lostFold)
+		otherClaimCount  uint64
+		expectedFootfall int64
+	}{
+		"connects at once": {func(lostFold) {}, 1, 120},
+		"central loss":     {func(s lostFold) { s.central = newTestStore(t).central }, 0, 120},
+		"releases first":   {lostFold.tradeOffline, 1, 150},
+		"releases and restarts": {func(s lostFold) {
+			s.tradeOffline()
+			s.requireNoError(s.Close())
+			s.requireNoError(s.tryOpen())
+		}, 1, 150},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStoppedCopy(t)
+			s.replaceDisk(s.files) // The original runs on.
+			s.advanceTo(12*time.Hour + 10*time.Minute)
+			s.startOnFileCopy(s.files)
+			test.runOffline(s)
+			s.syncAfterClaims(test.otherClaimCount)
+			s.requireGaps("gateway_replaced 0..0")
+			s.requireNoSecondFold(test.expectedFootfall)
+		})
+	}
+}
+
+func TestMovedDirectoryGetsTheCellsOfARestart(t *testing.T) {
+	listCells := func(start func(*testStore, map[string][]byte)) []cell.Cell {
+		s := newStoppedCopy(t)
+		start(s.testStore, s.files)
+		s.tradeOffline()
+		s.syncAfterClaims(0)
+		s.requireNoError(s.Close())
+		s.requireNoError(s.tryOpen())
+		s.syncAfterClaims(1) // An interrupted claim no longer concerns the move.
+		s.advanceTo(oneDay + 7*time.Hour)
+		s.requireCentralFootfall(120)
+		s.requireGaps("")
+		return s.central.ListCells()
+	}
+	moved, expected := listCells((*testStore).startOnFileCopy), listCells((*testStore).replaceDisk)
+	if !slices.Equal(moved, expected) {
+		t.Errorf("the cells are %+v, expected %+v", moved, expected)
+	}
+}
+
+// The usual copy with lanes is older than the aggregators' version, whose announcement bounds what may have left.
+func TestCopyWithLanesKeepsTheHoursAfterTheAnnouncement(t *testing.T) {
+	s := newLaneStore(t)
+	s.tradeInBothLanes(8 * time.Hour)
+	s.syncAsNewProcess()
+	files := s.disk.CopyFiles()
+	s.tradeInBothLanes(9 * time.Hour)
+	s.syncAsNewProcess()
+	s.tradeInBothLanes(11 * time.Hour)
+	s.tradeInBothLanes(12 * time.Hour)
+
+	s.startOnFileCopy(files)
+	s.syncAsNewProcess()
+	s.reportUntil(oneDay+7*time.Hour, s.a, s.b)
+	s.requireCentralFootfall(160)
+	if !slices.ContainsFunc(s.listDetailedCells(), func(c cell.Cell) bool { return c.Slot == 12 }) {
+		t.Errorf("the cells are %+v, expected one of hour 12", s.listDetailedCells())
+	}
+}
+
 // The aggregators have lost the announcement of the original's version too.
 func TestCopyWithLanesFoldsNoHourAgain(t *testing.T) {
-	if knownbug.ExpectFailure(t, "is a second fold of its hour") {
-		return
-	}
 	s := newLaneStore(t)
 	s.tradeInBothLanes(8 * time.Hour)
 	s.tradeInBothLanes(9 * time.Hour)

@@ -6,13 +6,9 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestCopyWithLanesFoldsNoHourAgainAfterACentralLoss(t *testing.T) {
-	if knownbug.ExpectFailure(t, `is a second fold of`) {
-		return
-	}
 	const saleTime = oneDay + 11*time.Hour
 	s := newSyncedLaneStore(t)
 	s.a.lines = append(s.a.lines, newSales("regular", 30, saleTime)...)

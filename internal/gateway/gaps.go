@@ -70,6 +70,10 @@ type coverageState struct {
 	DisputedLoss disputedLoss `json:"disputed_loss,omitzero"`
 	// CopiedDays may lack transactions because the directory is a copy of a running gateway's, until the next claim.
 	CopiedDays daySet `json:"copied_days,omitempty"`
+	// MovedDays become CopiedDays if the next claim shows that the original of this moved directory may have run.
+	MovedDays daySet `json:"moved_days,omitempty"`
+	// AwaitsQuarantine is set if the next claim must quarantine CopiedDays, unless an adoption precedes it.
+	AwaitsQuarantine bool `json:"awaits_quarantine,omitempty"`
 }
 
 // refreshCoverage updates the parts of the summary that say which days are whole. It follows each run of the fold, so

@@ -69,8 +69,8 @@ type session struct {
 	// them that no commit has marked.
 	failedBatchDays, uncommittedFailedDays failedDays
 	hasFailedDaysFile                      bool
-	// hasOwnMark and hasCopiedMark describe the file runningMarkName.
-	hasOwnMark, hasCopiedMark bool
+	// hasOwnMark and hasCopiedMark describe the file runningMarkName, and hasMovedMark the file stoppedMarkName.
+	hasOwnMark, hasCopiedMark, hasMovedMark bool
 	// rebuildCount counts the rebuilds that damage has caused in this process, and lastDamage is the last cause.
 	rebuildCount int
 	lastDamage   error

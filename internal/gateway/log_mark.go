@@ -74,20 +74,14 @@ func (g *Gateway) CheckLogMark(mark []byte) error {
 		e.needsCheckpoint = true
 		e.logger.Warn("the log was longer at an earlier heartbeat, so this disk has returned to a snapshot",
 			"marked_position", position, "start_position", startPosition)
+		// The undo can include a release from before the snapshot. If the aggregators hold that one, they must be adopted.
+		if unsent := e.getUnsentReleases(); unsent != nil {
+			e.state.FirstUnsent = min(cmp.Or(e.state.FirstUnsent, unsent.Version), unsent.Version)
+		}
+		if e.deferQuarantine() {
+			return nil
+		}
 		return e.quarantineAfterStart()
 	})
 	return err
-}
-
-// quarantineAfterStart is quarantineCopiedDays for a copy that has run since its start. It first undoes the unsent
-// releases, unless the aggregators may hold one of them from the original, which only the claim would show.
-func (e *engine) quarantineAfterStart() error {
-	unsent, firstUnsent := e.getUnsentReleases(), e.state.FirstUnsent
-	switch {
-	case unsent == nil || firstUnsent == 0 || unsent.Version < firstUnsent:
-		e.quarantineCopiedDays()
-	case len(e.store.Lanes) == 0: // With lanes there is no quarantine, and stricter settings can still undo them.
-		return e.refoldUnsentReleases(e.quarantineCopiedDays)
-	}
-	return nil
 }

@@ -24,6 +24,7 @@ func (e *engine) recordRestart() {
 func (g *Gateway) AddRestartGap() error {
 	_, err := g.updateState(func(e *engine) error {
 		e.readRunTime()
+		e.treatMoveAsCopy()
 		backupTime := e.state.UnverifiedSince
 		if backupTime == 0 || e.builder.recordingSince == 0 {
 			return nil

@@ -1,7 +1,8 @@
 package gateway
 
 // A copy of a running gateway's files has the bytes that a crash leaves, and lacks the sales since. Only the files'
-// creation times tell the two apart. A clean stop removes the mark, so a stopped gateway's directory can be moved.
+// creation times tell the two apart. A clean stop renames the mark. A stopped gateway's directory with new creation
+// times counts as moved, unless the aggregators show that its original may have run since.
 
 import (
 	"encoding/binary"
@@ -14,9 +15,10 @@ import (
 	"github.com/storesum/storesum/internal/vfs"
 )
 
-// The file runningMarkName holds its own creation time.
+// The file runningMarkName holds its own creation time. From a clean stop on, its name is stoppedMarkName.
 const (
 	runningMarkName                   = "running"
+	stoppedMarkName                   = "stopped"
 	runningMarkFormat encoding.Format = "SSGWRUN1"
 )
 
@@ -25,26 +27,35 @@ func encodeRunningMark(file vfs.File) ([]byte, error) {
 	return runningMarkFormat.Encode(binary.LittleEndian.AppendUint64(nil, uint64(creationTime))), err
 }
 
-// readRunningMark sets hasOwnMark or hasCopiedMark if the directory has a mark. A damaged one may be a copy.
+// readRunningMark sets hasOwnMark, hasCopiedMark or hasMovedMark.
 func (s *session) readRunningMark() error {
-	file, err := s.directory.Open(runningMarkName)
+	isOwn, err := s.isOwnMark(runningMarkName)
+	s.hasOwnMark, s.hasCopiedMark = isOwn, err == nil && !isOwn
+	if errors.Is(err, fs.ErrNotExist) {
+		isOwn, err = s.isOwnMark(stoppedMarkName)
+		s.hasMovedMark = err == nil && !isOwn
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	return err
+}
+
+// isOwnMark reports whether the file name holds its own creation time. A damaged one may be a copy.
+func (s *session) isOwnMark(name string) (bool, error) {
+	file, err := s.directory.Open(name)
 	var content, expected []byte
 	if err == nil {
 		defer file.Close()
 		expected, err = encodeRunningMark(file)
 	}
 	if err == nil {
-		content, err = vfs.ReadFile(s.directory, runningMarkName)
+		content, err = vfs.ReadFile(s.directory, name)
 	}
-	if err != nil && !vfs.IsDamage(err) {
-		return err
+	if errors.Is(err, fs.ErrNotExist) || err != nil && !vfs.IsDamage(err) {
+		return false, err
 	}
-	s.hasOwnMark = err == nil && slices.Equal(content, expected)
-	s.hasCopiedMark = !s.hasOwnMark
-	return nil
+	return err == nil && slices.Equal(content, expected), nil
 }
 
 // ensureRunningMark follows a commit, which has saved the result of addCopiedDays.
@@ -73,18 +84,19 @@ func (s *session) writeRunningMark() error {
 	if err := s.directory.Rename(temporaryName, runningMarkName); err != nil {
 		return err
 	}
-	s.hasOwnMark, s.hasCopiedMark = true, false
+	s.hasOwnMark, s.hasCopiedMark, s.hasMovedMark = true, false, false
+	_ = s.directory.Remove(stoppedMarkName) // No start reads it beside runningMarkName.
 	return s.directory.Sync()
 }
 
-// removeRunningMark follows the last write. It leaves a copied mark, whose days may be unsaved.
-func (s *session) removeRunningMark() {
+// markStopped follows the last write. It leaves a copied mark, whose days may be unsaved.
+func (s *session) markStopped() {
 	if !s.hasOwnMark {
 		return
 	}
 	s.hasOwnMark = false
-	if err := errors.Join(s.directory.Remove(runningMarkName), s.directory.Sync()); err != nil {
-		s.logger.Warn("removing the file "+runningMarkName+" failed; a copy of the data directory will list a gap",
+	if err := errors.Join(s.directory.Rename(runningMarkName, stoppedMarkName), s.directory.Sync()); err != nil {
+		s.logger.Warn("renaming the file "+runningMarkName+" failed; a copy of the data directory will list a gap",
 			"error", err)
 	}
 }
@@ -92,6 +104,10 @@ func (s *session) removeRunningMark() {
 // addCopiedDays notes the days that the original of a copied directory may have changed. They become gaps only at the
 // next claim, since a later central version bounds them more closely.
 func (e *engine) addCopiedDays() {
+	if e.hasMovedMark {
+		e.state.MovedDays.addAll(e.listSuspectDays(e.summary))
+		e.needsCheckpoint = true
+	}
 	if !e.hasCopiedMark {
 		return
 	}
@@ -100,15 +116,57 @@ func (e *engine) addCopiedDays() {
 	if !e.savedClock.IsZero() {
 		e.state.UnverifiedSince = minNonzero(e.state.UnverifiedSince, e.savedClock.Unix())
 	}
-	e.needsCheckpoint = true
+	e.state.Unsent, e.needsCheckpoint = nil, true // The original has probably sent them.
+	if !e.deferQuarantine() {
+		e.quarantineCopiedDays()
+	}
+}
+
+// deferQuarantine reports whether the quarantine of a copy waits for the claim. With lanes, the original has announced
+// each version before sending it, so an adoption bounds the quarantine more closely.
+func (e *engine) deferQuarantine() bool {
+	e.state.AwaitsQuarantine = e.state.AwaitsQuarantine || len(e.store.Lanes) > 0
+	return e.state.AwaitsQuarantine
+}
+
+// treatMoveAsCopy follows evidence that the original of a moved directory may have claimed the store since its stop.
+func (e *engine) treatMoveAsCopy() {
+	if len(e.state.MovedDays) > 0 {
+		e.state.CopiedDays.addAll(e.state.MovedDays)
+		e.state.MovedDays, e.state.AwaitsQuarantine, e.needsCheckpoint = nil, true, true
+	}
+}
+
+// quarantineAtClaim precedes the saving of the granted epoch. Each process claims an epoch before its first push, so
+// the original of a moved directory has sent nothing if that epoch is the next one. Without an adoption, nothing shows
+// that the aggregators have kept the announcements of a copy's original.
+func (e *engine) quarantineAtClaim(epoch uint64) error {
+	if epoch > e.state.Epoch+1 {
+		e.treatMoveAsCopy()
+	}
+	awaitsQuarantine := e.state.AwaitsQuarantine
+	e.state.MovedDays, e.state.AwaitsQuarantine = nil, false
+	if !awaitsQuarantine {
+		return nil
+	}
+	e.state.CopiedDays = e.extendCopiedDays()
+	return e.quarantineAfterStart()
+}
+
+// quarantineAfterStart is quarantineCopiedDays for a copy that has run since its start, and may have made releases.
+func (e *engine) quarantineAfterStart() error {
+	if e.getUnsentReleases() != nil {
+		return e.refoldUnsentReleases(e.quarantineCopiedDays)
+	}
 	e.quarantineCopiedDays()
+	return nil
 }
 
 // quarantineCopiedDays makes the transactions that the original of a copied directory may have sent, in versions that
-// no aggregator has kept, leave only in day totals. With lanes, an announcement would have preceded such a version.
+// no aggregator has kept, leave only in day totals.
 func (e *engine) quarantineCopiedDays() {
 	e.state.Unsent = nil
-	if len(e.store.Lanes) > 0 || len(e.state.CopiedDays) == 0 {
+	if len(e.state.CopiedDays) == 0 {
 		return
 	}
 	current := &e.state.Recovery

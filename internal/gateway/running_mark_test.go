@@ -18,6 +18,15 @@ func (s *testStore) startOnFileCopy(files map[string][]byte) {
 	s.requireNoError(s.tryOpen())
 }
 
+// syncAfterClaims syncs as a new process, after otherClaimCount claims by other processes, which wrote nothing.
+func (s *testStore) syncAfterClaims(otherClaimCount uint64) {
+	s.t.Helper()
+	savedEpoch, err := s.GetEpoch()
+	s.requireNoError(err)
+	s.epoch = savedEpoch + otherClaimCount
+	s.runProtocol(uplink.NewProtocol(0, s.Gateway, s.epoch+1))
+}
+
 func TestCopyOfARunningGatewayIsAGap(t *testing.T) {
 	for name, injectFault := range map[string]func(*testStore){
 		"no other fault": func(*testStore) {},
@@ -90,7 +99,7 @@ func TestCopyOfAStoppedGatewayIsNoGap(t *testing.T) {
 	s.syncCentral()
 	s.requireNoError(s.Close())
 	s.startOnFileCopy(s.disk.CopyAfterPowerLoss(nil))
-	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 1))
+	s.syncAfterClaims(0)
 	s.requireGaps("")
 }
 

@@ -6,7 +6,7 @@ func (g *Gateway) Close() error {
 	defer g.stateMutex.Unlock()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	defer g.removeRunningMark()
+	defer g.markStopped()
 	// The next start's downtime begins at the saved time, so only a commit, which saves the marks too, may advance it.
 	// After a failure, which is logged, that start asks the aggregators for the acked version.
 	_, _ = g.updateLocked(func(e *engine) error {

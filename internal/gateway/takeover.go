@@ -24,6 +24,9 @@ func (g *Gateway) SaveEpoch(epoch, writer uint64) error {
 		if e.state.Epoch == 0 && e.store.HasUnsyncedLoss { // No restore has preceded this first claim.
 			e.listFirstDayAsLost()
 		}
+		if err := e.quarantineAtClaim(epoch); err != nil {
+			return err
+		}
 		e.addWriter(writer)
 		e.state.Epoch, e.state.FirstUnsent, e.state.UnverifiedSince, e.needsCheckpoint = epoch, 0, 0, true
 		g.hasClaimed, e.state.IsRefolded, e.state.UnverifiedLogEnd = true, false, nil
@@ -104,6 +107,7 @@ func (e *engine) continueFromCentral(central *wire.Summary, absent absentDays) e
 	e.state.DroppedGaps.removeAll(e.listUnrecordedDays(central))
 	e.builder.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedGaps)
 	e.state.DroppedDays, e.state.DroppedGaps, e.state.CopiedDays = nil, nil, nil
+	e.state.MovedDays, e.state.AwaitsQuarantine = nil, false
 	e.noteDisputedStart(central)
 	suspectDays := e.listSuspectDays(central)
 	suspectDays.addAll(absent.lostDays)

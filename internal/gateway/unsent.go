@@ -146,7 +146,7 @@ func (e *engine) needsRefold() bool {
 }
 
 // refoldUnsentReleases undoes the unsent releases, and folds their input under the current settings.
-// It calls reduceDetail on the restored buffer, and again once that has all of the input.
+// It calls reduceDetail on the restored buffer, and again before each run.
 func (e *engine) refoldUnsentReleases(reduceDetail func()) error {
 	unsent := e.getUnsentReleases()
 	snapshot, err := e.readUnsentSnapshot(unsent)
@@ -176,7 +176,7 @@ func (e *engine) refoldUnsentReleases(reduceDetail func()) error {
 		e.addCorrection(correction)
 	}
 	reduceDetail()
-	if err := e.refoldLog(txlog.Range{Start: unsent.LogStart, End: math.MaxInt64}); err != nil {
+	if err := e.refoldLog(txlog.Range{Start: unsent.LogStart, End: math.MaxInt64}, reduceDetail); err != nil {
 		return err
 	}
 	if e.state.Recorded != recorded { // The error restores the first fold, which has every sale.
@@ -190,7 +190,7 @@ func (e *engine) refoldUnsentReleases(reduceDetail func()) error {
 
 // refoldLog adds the transactions at positions to the fold. Like an import, it bounds its memory with runs, but makes
 // none between a sale and its cancellation.
-func (e *engine) refoldLog(positions txlog.Range) error {
+func (e *engine) refoldLog(positions txlog.Range, reduceDetail func()) error {
 	scanFoldInput := func(visit func(r, sale *link.Record) error) error {
 		return e.scanRecords(positions, func(r *link.Record) error {
 			sale, err := e.readSale(r)
@@ -220,6 +220,7 @@ func (e *engine) refoldLog(positions txlog.Range) error {
 		if e.backlogCount <= maxBacklogCount || r.Kind != link.KindSale || r.Sequence < lastAwaited {
 			return nil
 		}
+		reduceDetail()
 		_, err := e.foldPending(privacy.RunOptions{Now: r.ReceivedAt, ArrivingDay: new(r.Day)})
 		return err
 	})

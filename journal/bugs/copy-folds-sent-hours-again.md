@@ -4,7 +4,7 @@
 - **Symptom.** The original sent a version that an aggregator saw and no majority saved. Its copy had exactly the aggregators' version, so it adopted nothing, and folded the same hours by category again. The two folds can differ by the lines of one basket.
 - **Cause.** Only an adoption made the lost disk's transactions leave as day totals. A detected copy made gaps, and kept its fold.
 - **Fix.** A start on a detected copy reduces its pending transactions of the suspect days to totals, and does the same for those that a replay brings. It also gives up the [undo](../decisions/refolding-unsent-releases.md) of its unsent releases.
-  A store with lanes needs no reduction: an announcement precedes each such version, and causes an adoption.
+  A store with lanes [waits for its claim](copy-with-lanes-folds-hours-again.md), and so does [a copy of a stopped gateway](stopped-copy-folds-hours-again.md).
 - **Cost.** Those days lose their remaining hours and categories, as after an empty disk. They were gaps already.
 - **Test.** `gateway.TestCopyFoldsNoHourThatItsOriginalMayHaveSent`.
 
@@ -13,6 +13,4 @@
 | Case | Argument |
 |---|---|
 | A snapshot with exactly the aggregators' version, and no later heartbeat | Its input equals that of a restart. Reducing at each restart would cost a store that is switched off at night its categories. Marked: `gateway.TestSnapshotWithoutALaterHeartbeatFoldsNoHourAgain`. A later heartbeat [does detect it](detected-snapshot-folds-hours-again.md). |
-| A copy of a stopped gateway, likewise | Not fixed. It was first argued to equal a restart, but it equals a move: its files have new creation times. A running mark that a clean stop keeps, with a flag, would allow the reduction without a gap, and cost each move the open day's detail. Marked: `gateway.TestCopyOfAStoppedGatewayFoldsNoHourAgain`. |
 | A replayed day's total differs from the lost version's by one basket | The successor has the same journal and central state whether the lost version had all of the day's sales, or all but one. The day's total must equal the tills' in both. |
-| A store with lanes, on a copy, after the aggregators have lost its announcements | Not fixed. The copy's start cannot know of the loss, and reducing there would cost every such restore with lanes its detail. Marked: `gateway.TestCopyWithLanesFoldsNoHourAgain`. |

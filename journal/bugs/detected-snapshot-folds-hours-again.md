@@ -7,7 +7,13 @@
 - **Cost.** The days up to the start lose their unsent hours and categories, including those of sales since the start.
 - **Test.** `gateway.TestDetectedSnapshotFoldsNoHourAgain`.
 
-## What remains
+## A snapshot with an unsent release
 
-If the snapshot itself had an unsent release, the undo covers that one too, and the aggregators may hold it from the original. Undoing it would retract a sent cell, so the gateway keeps all of those releases, and reduces only what is pending.
-A second undo point at each start would fix that, at the cost of another fold snapshot; it was not built. `gateway.TestSnapshotWithAnUnsentReleaseFoldsNoHourAgain` is marked as expected to fail.
+At first the gateway then kept all of its releases since the start. The undo would cover the snapshot's own release too, which the aggregators may hold from the original, and so would retract a sent cell. The author saw only a second undo point as a fix.
+
+A second developer (a model) found that none is needed. The gateway undoes everything, and disowns the versions from that release on, by lowering `first_unsent`.
+If the aggregators hold one of them, the claim adopts their cells, and nothing is retracted. If not, the release may have left in a lost version, and its sales leave as day totals.
+
+- **Cost.** An adoption where the aggregators have exactly that release. After a central loss, the snapshot's unsent releases lose their hours and categories.
+- **Also.** A refold of over 50,000 transactions makes intermediate runs, which reduced nothing outside the copied days. It now reduces before each run. This was found by reading, and has no test of its own.
+- **Test.** `gateway.TestSnapshotWithAnUnsentReleaseFoldsNoHourAgain`.

@@ -17,3 +17,16 @@
 
   The promise is 7 days offline, and `status --stores` warns of the certificate 60 days ahead. So the shorter lifetime stays.
 - **Tests.** `bundle.TestOnlyItsOwnStoreAcceptsAnExpiredPeer`. `bundle.TestTillReachesAGatewayWhoseCertificateHasExpired` is expected to fail.
+
+## Second opinion
+
+A second developer (a model) tried to refute the two histories, by reading the renewal and TLS code. It built nothing. It looked for an input of the till that differs between them.
+
+| Attempt | Result |
+|---|---|
+| A stapled proof that the certificate is not revoked | The offline gateway has no newer one than the stolen one. |
+| A signature of the store's other machine, which the thief lacks | A store with one machine has none. With two, each could be the stolen one, so both must sign, and then the loss of either stops the store. |
+| A fallback certificate that is served only after the expiry, and only if no revocation is known | The thief has the key, and need not run this program. |
+| A fallback that lasts as long as the aggregator's issuer | It moves the limit of both histories to at most 3 years, and removes neither. |
+
+The argument stands for tills that verify the gateway over the network. Relays, standbys and tills on a loopback address keep recording.

@@ -23,6 +23,10 @@ Its five other categories probably act through the choice of the smallest column
 - The observer must know that the group has exactly `k - 1` other shoppers. One who knows the other baskets needs no keys: he subtracts them from the sums, and gets the amounts too. No rule with exact totals prevents that.
 - A random threshold from `k` to `2k` would blur the keys, at the cost of folding much more, and leave the subtraction. It was not built.
 
+A second developer (a model) tried to refute this, by analysis only. It considered an observer who knows the other shoppers' categories and not their amounts, and so cannot subtract cents.
+That observer still subtracts the cells' counts of baskets and shoppers, which name the lone basket's categories wherever they have a cell. Keys that ignore the data would need cells under `k`, or none finer than the store.
+With any threshold, fixed or random, some one shopper completes a group. The argument stands.
+
 ## The cases that the review left out
 
 These were read, and not measured.

@@ -16,3 +16,11 @@
 **Remedy.** A relay on the till's machine, on a loopback address. It checks revocations for its own connections.
 
 **Test.** `bundle.TestOnlyATillAcceptsACertificateOfARevokedIssuer` pins the limit.
+
+**Second opinion.** A second developer (a model) tried to refute this, by reading, and built nothing.
+
+- Tills could pin their store's own certificate, which the root has signed, in place of the root. But renewals and replacements change it, so each would need a visit to every till. Issuers exist to avoid that.
+- The gateway could staple a proof of non-revocation. The thief's certificate simply does not demand one, and a till that always demands one stops an offline store.
+- For the syncs, the aggregators could require the origin key's signature on each push. The thief is a replica until the revocation, and can give its peers any state without a push. Closing that needs states that the store signs and every replica verifies, which is another protocol.
+
+The argument stands.
