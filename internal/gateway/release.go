@@ -8,7 +8,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/cellstore"
 	"github.com/storesum/storesum/internal/gateway/privacy"
-	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -125,9 +124,9 @@ func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 	version := e.getNextVersion()
 	unsent, isFirst := e.planUnsentReleases(options)
 	err := e.runUnlocked(&options, func() (err error) {
-		var snapshot []byte
+		var finishSnapshot func(isNeeded bool) error
 		if isFirst {
-			snapshot = e.buffer.AppendSnapshot(unsent.encodeHeader())
+			finishSnapshot = e.takeUnsentSnapshot(unsent)
 		}
 		released, err = e.buffer.Run(options, foldableCells{e.cells})
 		if err != nil {
@@ -138,10 +137,10 @@ func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 			return err
 		}
 		hasChanged, err = e.cells.ApplyWithUndo(released.Cells, version, unsent.Cells)
-		if err != nil || !hasChanged || !isFirst {
+		if err != nil || !isFirst {
 			return err
 		}
-		return vfs.WriteChecksummed(e.directory, unsentName, unsentFormat, snapshot)
+		return finishSnapshot(hasChanged)
 	})
 	if err != nil {
 		return time.Time{}, err

@@ -92,6 +92,30 @@ func (e *engine) planUnsentReleases(options privacy.RunOptions) (unsent *unsentR
 	return unsent, isFirst
 }
 
+// maxHeldSnapshotBytes bounds the snapshot that stays in memory during a run, to be written only if a cell changes.
+const maxHeldSnapshotBytes = 1 << 20
+
+// takeUnsentSnapshot precedes the first run of unsent. finish follows it, and leaves the file unsentName if isNeeded.
+func (e *engine) takeUnsentSnapshot(unsent *unsentReleases) (finish func(isNeeded bool) error) {
+	snapshot := e.buffer.AppendSnapshot(unsent.encodeHeader())
+	if len(snapshot) <= maxHeldSnapshotBytes {
+		return func(isNeeded bool) error {
+			if !isNeeded {
+				return nil
+			}
+			return vfs.WriteChecksummed(e.directory, unsentName, unsentFormat, snapshot)
+		}
+	}
+	err := vfs.WriteChecksummed(e.directory, unsentName, unsentFormat, snapshot)
+	return func(isNeeded bool) error {
+		if isNeeded {
+			return err
+		}
+		_ = e.directory.Remove(unsentName) // If it stays, its header matches no checkpoint.
+		return nil
+	}
+}
+
 // isFoldCaveat reports whether c follows from the released cells alone.
 func isFoldCaveat(c caveatDays) bool { return slices.Contains(wire.NegativePartKinds, c.Kind) }
 
