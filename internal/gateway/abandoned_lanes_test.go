@@ -103,6 +103,21 @@ func TestBackdatedEndOfAReportingLaneAwaitsItsNextClaim(t *testing.T) {
 	}
 }
 
+func TestEndedLaneThatReturnsWithAnEmptyOutboxFlagsTheWindow(t *testing.T) {
+	const claimTime = 3*oneDay + 10*time.Hour
+	s := newSyncedLaneStore(t)
+	s.reportUntil(claimTime, s.a, s.b)
+	s.advanceTo(claimTime + 5*time.Second) // Lane b confirms a refund of a sale of day 1, and loses its outbox.
+	s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b", To: new(getTestDay(2))})
+	s.b = &testOutbox{laneID: "b", id: "b2", since: claimTime + 2*time.Hour}
+	for _, sinceStart := range []time.Duration{claimTime + 3*time.Hour, 5 * oneDay, 7 * oneDay} {
+		s.reportUntil(sinceStart, s.a, s.b)
+		if !s.isFlagged(1) {
+			t.Errorf("day 1 is exact at %s; the gaps are %q", sinceStart, s.formatGaps())
+		}
+	}
+}
+
 func TestLaneThatDiesBeforeTheEditThatEndsItFlagsTheWindow(t *testing.T) {
 	const claimTime = 3*oneDay + 10*time.Hour
 	for _, hasTakeover := range []bool{false, true} {

@@ -4,7 +4,12 @@ package gateway
 // would still prove the day. The till may not send it again, so its new transactions enter the rejected list, until a
 // lane delivers them. Their gaps wait for a release, since an earlier version would time a basket.
 
-import "github.com/storesum/storesum/internal/refusal"
+import (
+	"cmp"
+	"math"
+
+	"github.com/storesum/storesum/internal/refusal"
+)
 
 // checkDirectPost returns the refusal of member if that is such a batch.
 func (s *session) checkDirectPost(member *batch) error {
@@ -46,14 +51,31 @@ func (l *rejectedList) listDirectPost(entry *RejectedEntry) {
 	entry.addDaysTo(&l.UnverifiedRefundDays)
 }
 
-// findUnlistedPostDays returns the days that listDirectPosts will make gaps of.
-func (l *rejectedList) findUnlistedPostDays() (days daySet) {
-	for index := range l.Entries {
-		if entry := &l.Entries[index]; entry.isUnlistedPost() {
+// findUnlistedPostDays returns the days that the next releases will make gaps of, for the lines that no relay replays.
+// A successor lacks their entries, so an original that is not recorded yet can be of any day.
+func (e *engine) findUnlistedPostDays() (days daySet) {
+	for index := range e.rejected.Entries {
+		entry := &e.rejected.Entries[index]
+		if entry.isUnlistedPost() {
 			listed := *entry
 			listed.HidesNoAmount = false
 			listed.addDaysTo(&days)
+		} else if entry.HidesNoAmount || !entry.ConfirmedAt.IsZero() || !e.hasLanes(entry.Day) ||
+			entry.RejectedAt.Unix() < e.builder.releasedThrough {
+			continue
 		}
+		if !entry.lacksOriginalDay() {
+			continue
+		}
+		id := cmp.Or(entry.ReceiptID, entry.OriginalID)
+		changedDays, isRetained, err := e.findChangedDays(unappliedRefund{
+			sentID: id, savedID: id, isVoid: entry.ReceiptID != "",
+			earliestTime: e.getEarliestSaleTime(entry.RejectedAt.Unix()), latestTime: math.MaxInt64,
+		})
+		if err != nil || !isRetained && entry.isUnlistedPost() {
+			changedDays = e.listRevisableDays(entry.Day)
+		}
+		days.addAll(changedDays)
 	}
 	return days
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -84,6 +85,59 @@ func TestRefusedDirectRefundFlagsTheDayOfItsSale(t *testing.T) {
 		s.postDirectly(refund)
 		s.reportUntil(3*oneDay, s.a, s.b)
 		s.requireGaps("rejected_transactions 0..1")
+	}
+}
+
+func TestTakeoverBeforeTheReleaseKeepsTheDayOfARefusedRefundsSale(t *testing.T) {
+	for name, refund := range map[string]simulate.Transaction{
+		"void":             newVoid("refund", firstLaneSaleID, directPostTime),
+		"return":           newReturn("refund", firstLaneSaleID, directPostTime, 100),
+		"undelivered sale": newReturn("refund", "late", directPostTime, 100),
+	} {
+		s := newSyncedLaneStore(t)
+		s.postDirectly(refund)
+		s.sendThrough(s.b, newSale("late", 12*time.Hour, 100))
+		s.takeOverAt(directPostTime + 40*time.Minute)
+		s.reportUntil(3*oneDay, s.a, s.b)
+		if !s.isFlagged(0) {
+			t.Errorf("%s: day 0 is exact without the refund; the gaps are %q", name, s.formatGaps())
+		}
+	}
+}
+
+// The post on day 3 has a late sale of day 1, a refund of a sale of that day, or the void of that sale's return.
+func TestRandomDirectPostsFlagEachDayThatTheyChange(t *testing.T) {
+	const saleTime, postTime = oneDay + 12*time.Hour, 3*oneDay + 11*time.Hour
+	for seed := range uint64(*bookingSeedCount) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), newSyncedLaneStore(t)
+		s.a.lines = append(s.a.lines, newSale("sale", saleTime, 900), newReturn("return", "sale", saleTime+oneDay, 100))
+		s.tradeInBothLanes(saleTime + oneDay)
+		s.tradeInBothLanes(postTime - 90*time.Minute)
+		s.syncAsNewProcess()
+		posted := []simulate.Transaction{
+			newSale("posted", saleTime, 100), newReturn("posted", "sale", postTime, 100),
+			newVoid("posted", "sale", postTime), newVoid("posted", "return", postTime),
+			newReturn("sale", "sale", postTime, 100), // A conflict.
+		}[random.IntN(5)]
+		if _, err := s.Ingest(encodeLines(t, []simulate.Transaction{posted}), false); err == nil {
+			t.Fatalf("seed %d: Ingest has accepted a direct post", seed)
+		}
+		for step := range time.Duration(3) {
+			s.sendThrough(s.a)
+			switch random.IntN(4) {
+			case 0:
+				s.restart(s.disk.CopyAfterPowerLoss(nil))
+				s.syncAsNewProcess()
+			case 1:
+				s.takeOverAt(postTime + step*time.Hour + time.Minute)
+			}
+			s.reportUntil(postTime+step*time.Hour+50*time.Minute, s.a, s.b)
+			s.syncAsNewProcess()
+		}
+		s.reportUntil(5*oneDay, s.a, s.b)
+		if !s.isFlagged(1) {
+			t.Errorf("seed %d: day 1 is exact without %+v; the gaps are %q", seed, posted, s.formatGaps())
+		}
 	}
 }
 

@@ -139,8 +139,8 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			if isNew {
 				e.noteUnrepeatableRejection(member, line, rejected, arrived)
 			}
-			if rejected.lacksOriginal && e.rejected.LastSequence > previousSequence {
-				if err := e.reportDeletedOriginal(line, arrived); err != nil {
+			if e.rejected.LastSequence > previousSequence || isNew && rejected.isOfDeletedDay {
+				if err := e.reportDeletedOriginal(line, rejected, arrived); err != nil {
 					return nil, err
 				}
 			}
@@ -163,7 +163,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			e.noteUnstableVerdict(member, line.Time, nil, arrived)
 			e.discardOutdatedEvidence(member, saved.Day)
 			e.reportEvictedVoid(saved, reading.now)
-			if err := e.reportDeletedOriginal(line, arrived); err != nil {
+			if err := e.reportDeletedOriginal(line, nil, arrived); err != nil {
 				return nil, err
 			}
 			if !member.isHistory {

@@ -68,7 +68,7 @@ func (e *engine) checkAwaitedClaims() {
 	awaited := e.state.Lanes.Losses.Awaited
 	for id, span := range awaited {
 		switch through := time.UnixMilli(span.Through); {
-		case !e.state.Lanes.Cursors[id].GetThrough().Before(through):
+		case e.state.Lanes.Cursors[id].Covers(time.UnixMilli(span.Since), through):
 			delete(awaited, id)
 			e.needsCheckpoint = true
 		case e.clock.now.Sub(through) > awaitedClaimTimeout:

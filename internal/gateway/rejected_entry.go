@@ -71,7 +71,8 @@ func (e *RejectedEntry) isRepeatOf(other *RejectedEntry) bool {
 	}
 	if e.Transaction == nil || other.Transaction == nil {
 		addsGap := e.IsMalformedVoid && (!other.IsMalformedVoid || e.OtherDay != other.OtherDay) ||
-			!slices.Equal(e.PossibleDays, other.PossibleDays) && len(e.PossibleDays) > 0
+			!slices.Equal(e.PossibleDays, other.PossibleDays) && len(e.PossibleDays) > 0 ||
+			len(e.ClearedRefundDays.subtract(other.ClearedRefundDays)) > 0
 		return e.Transaction == other.Transaction && !addsGap && (e.OriginalID == "" || e.OriginalID == other.OriginalID)
 	}
 	return e.Transaction.HashContent() == other.Transaction.HashContent()

@@ -190,7 +190,7 @@ func (e *engine) listRejectedDays() {
 	for _, refunds := range e.rejected.EvictedRefunds {
 		days.addAll(refunds.Days)
 	}
-	e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS], e.rejected.unlistedPostDays = days, e.rejected.findUnlistedPostDays()
+	e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS], e.rejected.unlistedPostDays = days, e.findUnlistedPostDays()
 }
 
 // ListRejected returns the rejected list's entries, oldest first.

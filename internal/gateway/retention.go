@@ -14,14 +14,14 @@ import (
 type segmentSummary struct {
 	positions txlog.Range
 	totals    dailyTotals
-	ids       idHashes
+	ids       deletedIDs
 	lastDay   cell.Day
 	// latestTime is that of a transaction, and latestActivity that of a transaction or an arrival, in Unix seconds.
 	latestTime, latestActivity int64
 }
 
 func (e *engine) summarizeSegment(positions txlog.Range) (*segmentSummary, error) {
-	summary := &segmentSummary{positions: positions, totals: dailyTotals{}, ids: idHashes{}}
+	summary := &segmentSummary{positions: positions, totals: dailyTotals{}, ids: newDeletedIDs(0)}
 	log, adoptedStart := e.log.CopyForScan(), e.state.Recovery.LogStart
 	return summary, e.runUnlocked(nil, func() error {
 		return scanLog(log, adoptedStart, positions, func(r *link.Record) error {

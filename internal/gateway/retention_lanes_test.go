@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 const firstLaneSaleID = "a9h0m0s-0"
@@ -71,6 +73,97 @@ func TestLateRefundOfADeletedSaleFlagsItsDay(t *testing.T) {
 					t.Errorf("the gaps are %q after the clearing", gaps)
 				}
 			})
+		}
+	}
+}
+
+func TestRejectedLateRefundOfADeletedSaleFlagsItsDay(t *testing.T) {
+	for name, test := range map[string]struct{ refundTime, confirmationTime time.Duration }{
+		"deleted day": {2*oneDay + 10*time.Hour, lateRefundTime},
+		"too old":     {-20 * oneDay, lateRefundTime},
+		"future time": {20 * oneDay, lateRefundTime},
+	} {
+		for _, refund := range listLateRefunds(firstLaneSaleID) {
+			s := newStoreWithMissingLane(t)
+			refund.Time = testStart.Add(test.refundTime)
+			s.confirmInRelay(s.b, s.b, test.confirmationTime, refund)
+			s.reportUntil(8*oneDay+8*time.Hour, s.a, s.b)
+			if !s.isFlagged(0) {
+				t.Errorf("%s: day 0 is exact without the %s; the gaps are %q", name, refund.Type, s.formatGaps())
+			}
+		}
+	}
+}
+
+// A sale of day 1 can have a return on day 2 and a void on a later day. Lane b confirms a refund of the sale, or the
+// void of the return, and delivers it after any number of those are deleted.
+func TestRandomLateRefundsFlagEachDayThatTheyChange(t *testing.T) {
+	for seed := range uint64(*bookingSeedCount) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), newSyncedLaneStore(t)
+		s.setCorrectionWindow(4)
+		lateDay, voidDay, deliveryDay := 3+random.IntN(2), 3+random.IntN(3), 7+random.IntN(5)
+		getNoon := func(day int) time.Duration { return time.Duration(day)*oneDay + 12*time.Hour }
+		linesByDay := map[int][]simulate.Transaction{
+			1: {newSale("sale", getNoon(1), 900)}, 2: {newReturn("return", "sale", getNoon(2), 100)},
+		}
+		expectedDays := []int{1}
+		if voidDay < 5 {
+			linesByDay[voidDay] = append(linesByDay[voidDay], newVoid("void", "sale", getNoon(voidDay)))
+			expectedDays = append(expectedDays, voidDay)
+		}
+		late := newReturn("late", "sale", getNoon(lateDay)-time.Hour, 200)
+		if random.IntN(2) == 0 {
+			late, expectedDays = newVoid("late", "return", getNoon(lateDay)-time.Hour), append(expectedDays, 2)
+		}
+		for day := 1; day <= deliveryDay; day++ {
+			if day < lateDay {
+				s.reportUntil(getNoon(day), s.b)
+			}
+			s.a.lines = append(s.a.lines, linesByDay[day]...)
+			s.tradeInLaneA(time.Duration(day), time.Duration(day))
+			if random.IntN(4) == 0 {
+				s.restart(s.disk.CopyAfterPowerLoss(nil))
+				s.syncAsNewProcess()
+			}
+		}
+		s.requireDeleted("sale")
+		original, err := s.engine.links.FindOriginal(late.OriginalID)
+		s.requireNoError(err)
+		if original != nil && voidDay == 5 { // The retained return has its sale's day, so the void takes effect.
+			expectedDays = nil
+		}
+		s.confirmInRelay(s.b, s.b, getNoon(lateDay)-time.Hour, late)
+		s.reportUntil(getNoon(deliveryDay+1), s.a, s.b)
+		gapDays := s.engine.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS]
+		for _, day := range expectedDays {
+			if !gapDays.contains(getTestDay(day)) {
+				t.Errorf("seed %d: day %d is no gap without the %s of day %d, delivered on day %d; the gaps are %q",
+					seed, day, late.Type, lateDay, deliveryDay, s.formatGaps())
+			}
+		}
+		if gapDays.contains(getTestDay(0)) {
+			t.Errorf("seed %d: day 0 is flagged, although the refund does not change it; the gaps are %q", seed, s.formatGaps())
+		}
+	}
+}
+
+func TestLateVoidOfADeletedReturnFlagsTheDayOfItsSale(t *testing.T) {
+	const voidTime = 5*oneDay + 10*time.Hour
+	for _, hasIDs := range []bool{true, false} {
+		s := newSyncedLaneStore(t)
+		s.setCorrectionWindow(4)
+		s.a.lines = append(s.a.lines, newReturn("return", firstLaneSaleID, 2*oneDay+9*time.Hour, 100))
+		s.tradeInBothLanes(2*oneDay + 9*time.Hour)
+		s.tradeInBothLanes(voidTime - 2*time.Hour)
+		s.tradeInLaneA(5, 8)
+		s.requireDeleted("return")
+		if !hasIDs {
+			s.engine.state.Lanes.Losses.DeletedIDs = deletedIDs{}
+		}
+		s.confirmInRelay(s.b, s.b, voidTime, newVoid("void", "return", voidTime))
+		s.reportUntil(9*oneDay+8*time.Hour, s.a, s.b)
+		if !s.isFlagged(0) {
+			t.Errorf("hasIDs=%t: day 0 is exact with the voided return; the gaps are %q", hasIDs, s.formatGaps())
 		}
 	}
 }
