@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -94,15 +95,16 @@ func OpenOutbox(config OutboxConfig) (*Outbox, error) {
 
 // Append returns once all of transactions are on this machine's disk. It waits for no gateway. After ErrOutboxFull,
 // nothing is saved. After an error of the disk, call Close and OpenOutbox, and append the same transactions again.
-// Unless the store has tills_retry, the lane is missing for the time of an error.
+// Unless the store has tills_retry, the lane is missing for the time of an error and the dates of transactions, and a
+// return or void among them makes the correction window unverified.
 func (o *Outbox) Append(transactions ...Transaction) (err error) {
+	summary := summarizeTransactions(transactions)
 	defer func() {
 		if err != nil {
-			o.queue.RecordRefusal()
+			o.queue.RecordRefusal(summary)
 		}
 	}()
 	lines := make([][]byte, len(transactions))
-	var latestTime time.Time
 	for index, transaction := range transactions {
 		lines[index], err = json.Marshal(transaction)
 		if err == nil && len(lines[index]) > maxTransactionBytes {
@@ -111,17 +113,27 @@ func (o *Outbox) Append(transactions ...Transaction) (err error) {
 		if err != nil {
 			return fmt.Errorf("encode transaction %q: %w", transaction.ID, err)
 		}
-		if transaction.Time.After(latestTime) {
-			latestTime = transaction.Time
-		}
 	}
 	if err := o.sender.CheckStore(); err != nil {
 		return err
 	}
-	if err := o.queue.Stage(lines, latestTime, nil); err != nil {
+	if err := o.queue.Stage(lines, summary.LatestTime, nil); err != nil {
 		return err
 	}
 	return o.queue.Commit()
+}
+
+func summarizeTransactions(transactions []Transaction) (summary outbox.RefusedLines) {
+	for _, transaction := range transactions {
+		if instant := transaction.Time; summary.EarliestTime.IsZero() || instant.Before(summary.EarliestTime) {
+			summary.EarliestTime = cmp.Or(instant, summary.EarliestTime)
+		}
+		if transaction.Time.After(summary.LatestTime) {
+			summary.LatestTime = transaction.Time
+		}
+		summary.HasRefund = summary.HasRefund || transaction.OriginalID != ""
+	}
+	return summary
 }
 
 // Flush waits until a gateway has saved everything appended so far, or ctx is done.

@@ -36,7 +36,8 @@ func TestOutboxDoesNotClaimTheTimeOfARefusedSale(t *testing.T) {
 	}
 	defer queue.Close()
 	start := time.Now()
-	if err := queue.Append(client.Transaction{ID: strings.Repeat("x", 100_000)}); !errors.Is(err, client.ErrOutboxFull) {
+	refund := client.Transaction{ID: strings.Repeat("x", 100_000), OriginalID: "sale", Time: start.Add(-time.Hour)}
+	if err := queue.Append(client.Transaction{Time: start}, refund); !errors.Is(err, client.ErrOutboxFull) {
 		t.Fatalf("Append returns %v, expected ErrOutboxFull", err)
 	}
 	end := time.Now().Add(time.Millisecond)
@@ -48,5 +49,8 @@ func TestOutboxDoesNotClaimTheTimeOfARefusedSale(t *testing.T) {
 	defer mutex.Unlock()
 	if len(cursor.Spans) == 0 || cursor.Covers(start, end) {
 		t.Errorf("the cursor is %+v, expected a claim without the refusal at %s", cursor, start)
+	}
+	if len(cursor.Losses) == 0 || len(cursor.Pending) == 0 || cursor.Pending[0].Since != refund.Time.UnixMilli() {
+		t.Errorf("the cursor is %+v, expected a loss and a pending span from the refund's date, %s", cursor, refund.Time)
 	}
 }

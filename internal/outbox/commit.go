@@ -82,6 +82,8 @@ func (o *Outbox) writeStaged(shouldRoll bool) (entryCount int, err error) {
 	o.mutex.Lock()
 	entries := o.tail[len(o.tail)-int(o.state.NextSequence-o.committedSequence):]
 	doubts := o.state.Doubts
+	endsRefusals := o.refusals != refusalRun{} && (len(entries) > 0 || o.savedIncarnation != o.incarnation)
+	o.isStateChanged = o.isStateChanged || endsRefusals
 	isEmpty := len(entries)+len(o.stagedAnnotations) == 0 && !o.isStateChanged && !o.needsWholeState
 	shouldRoll = shouldRoll || o.log.NeedsSegment() || !isEmpty && len(entries) == 0 && o.isSegmentFull()
 	startsSegment := shouldRoll || o.log.GetSegmentBytes() == 0
@@ -103,6 +105,9 @@ func (o *Outbox) writeStaged(shouldRoll bool) (entryCount int, err error) {
 	start := o.log.GetEnd()
 	if err == nil {
 		err = o.commitRecords(entries, records)
+	}
+	if err == nil && endsRefusals {
+		o.endRefusals()
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

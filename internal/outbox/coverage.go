@@ -17,6 +17,10 @@ type Coverage struct {
 	Losses []lane.Span `json:"losses,omitempty"`
 	// In Downtimes, no relay could confirm. They are covered only if the store's tills retried then.
 	Downtimes []lane.Span `json:"downtimes,omitempty"`
+	// RefusedDates has the dates of the lines that a till's outbox has refused, and RefusedRefunds the times at which it
+	// has refused a return or void. They are covered like Downtimes.
+	RefusedDates   []lane.Span `json:"refused_dates,omitempty"`
+	RefusedRefunds []lane.Span `json:"refused_refunds,omitempty"`
 	// LacksRetry is set while the store is known to lack tills_retry. RetrySince is when that last ended, or zero.
 	LacksRetry bool      `json:"lacks_retry,omitzero"`
 	RetrySince time.Time `json:"retry_since,omitzero"`
@@ -29,6 +33,8 @@ type Unchecked struct {
 	HasSince bool `json:"has_since,omitzero"`
 	// HasOutage is set if a downtime of a running relay was timed by that clock.
 	HasOutage bool `json:"has_outage,omitzero"`
+	// HasRefusedRefund is set if that clock has timed a span of RefusedRefunds.
+	HasRefusedRefund bool `json:"has_refused_refund,omitzero"`
 	// IsInherited is set if that clock was an earlier process's. No reply can show any more that it was right.
 	IsInherited bool `json:"is_inherited,omitzero"`
 	// LossStart and DowntimeStart, unless zero, begin a span that can last until the Open.
@@ -109,6 +115,10 @@ func (c Coverage) correctUnchecked(checkedAt, openTime, now time.Time, isWrong b
 	if unchecked.HasOutage {
 		c.Downtimes = AppendSpan(c.Downtimes, checkedAt, now)
 	}
+	if isWrong && unchecked.HasRefusedRefund {
+		c.RefusedRefunds = AppendSpan(c.RefusedRefunds, checkedAt, now)
+	}
+	c.RefusedRefunds = ClampSpans(c.RefusedRefunds, now)
 	if isWrong && unchecked.HasSince {
 		c.Since = openTime
 	}
@@ -132,7 +142,9 @@ func (c Coverage) observeRetry(tillsRetry bool, now time.Time) Coverage {
 		c.RetrySince = now.Add(time.Millisecond)
 	}
 	c.LacksRetry = !tillsRetry
-	c.Downtimes = c.selectUncovered(c.Downtimes, tillsRetry)
+	for _, spans := range [...]*[]lane.Span{&c.Downtimes, &c.RefusedDates, &c.RefusedRefunds} {
+		*spans = c.selectUncovered(*spans, tillsRetry)
+	}
 	return c
 }
 
@@ -150,6 +162,13 @@ func (c Coverage) selectUncovered(downtimes []lane.Span, tillsRetry bool) (uncov
 func (c Coverage) setClaim(header *lane.Header, through time.Time, outages []lane.Span, tillsRetry bool) {
 	header.Since, header.Through, header.Losses = getEarlier(c.Since.Round(0), through), through, c.Losses
 	header.Except = lane.JoinSpans(c.selectUncovered(slices.Concat(c.Downtimes, outages), tillsRetry), lane.MaxExceptCount)
+	addUncovered := func(spans *[]lane.Span, refused []lane.Span) {
+		if uncovered := c.selectUncovered(refused, tillsRetry); len(uncovered) > 0 {
+			*spans = lane.JoinSpans(slices.Concat(*spans, uncovered), lane.MaxExceptCount)
+		}
+	}
+	addUncovered(&header.Pending, c.RefusedDates) // Except would not retract an earlier claim.
+	addUncovered(&header.Losses, c.RefusedRefunds)
 }
 
 // UpdateCoverage stages the result of update, which must not call o, as the time for which the outbox has every line

@@ -154,9 +154,9 @@ func (s *Sender) sendBatch(ctx context.Context, c *connection) (report Report, i
 		} else if end == signOffSequence && signOffTime.After(through) {
 			header.IsSignOff, through = true, signOffTime
 		}
-		outages := s.outbox.listRefusals() // An outage leaves this list only after the coverage has it.
-		if s.config.ListOutages != nil {
-			outages = append(outages, s.config.ListOutages()...)
+		var outages []lane.Span
+		if s.config.ListOutages != nil { // An outage leaves this list only after the coverage has it.
+			outages = s.config.ListOutages()
 		}
 		s.outbox.getCheckedCoverage().TrimBefore(*c.deletedBefore).setClaim(&header, through, outages, previous.TillsRetry)
 		if s.config.OnClaim != nil {

@@ -61,11 +61,15 @@ type Outbox struct {
 	// checkedBeforeOpen is state.CheckedAt of the previous processes.
 	checkedBeforeOpen time.Time
 
-	// logMutex guards the next three fields. It is acquired before mutex, and is the only one held during I/O.
+	// logMutex guards the next six fields. It is acquired before mutex, and is the only one held during I/O.
 	logMutex sync.Mutex
 	log      *txlog.Log
 	index    index
 	rolledAt time.Time
+	// refusals are in state.Coverage, and perhaps not in the log. refusalName is their file's, or empty.
+	refusals    refusalRun
+	refusalName string
+	isClosed    bool
 
 	mutex sync.Mutex
 	// state includes the staged changes.
@@ -90,8 +94,6 @@ type Outbox struct {
 	// appended is closed and replaced when a till's lines are staged.
 	appended chan struct{}
 	failure  error
-	// lastRefusal ends the time that state.RefusingSince begins.
-	lastRefusal time.Time
 	// committedDoubts is the durable state.Doubts.
 	committedDoubts string
 	isCommitting    bool
@@ -149,8 +151,10 @@ func (o *Outbox) recoverState(deleted deletion, lost []txlog.Range) error {
 	if deleted.start > o.state.Start && slices.Contains(o.log.ListSegmentStarts(), deleted.start) {
 		o.state.Start, o.state.DeletedBefore = deleted.start, deleted.before
 	}
+	if err := o.recoverRefusals(); err != nil {
+		return err
+	}
 	o.state.Coverage = o.state.Coverage.InheritUnchecked()
-	o.recoverRefusals()
 	o.isDamaged = o.state.startIncarnation(lost, o.clock.openedWall)
 	last := len(o.state.Incarnations) - 1
 	o.incarnation, o.needsWholeState = o.state.Incarnations[last].Incarnation, last == 0
@@ -208,13 +212,15 @@ func (o *Outbox) buildIndex() error {
 // Close commits what is staged, and closes the files.
 func (o *Outbox) Close() error {
 	o.mutex.Lock()
-	o.endRefusals()
 	o.isStateChanged = true // This saves DeliveredSequence.
 	o.mutex.Unlock()
 	err := o.finishCommit(o.Commit())
 	o.logMutex.Lock()
 	defer o.logMutex.Unlock()
-	_ = o.setFailure(fs.ErrClosed)
+	if !o.isClosed {
+		err = errors.Join(err, o.saveLastRefusals())
+	}
+	o.isClosed, _ = true, o.setFailure(fs.ErrClosed)
 	return errors.Join(err, o.log.Close())
 }
 

@@ -78,7 +78,6 @@ func (o *Outbox) stageEntries(entries []Entry, prepare func()) error {
 		return o.failure
 	}
 	prepare()
-	o.endRefusals()
 	for _, entry := range entries {
 		if entry.Counter > o.state.Vector[entry.Writer] {
 			o.state.addEntry(entry)
