@@ -167,6 +167,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Lanes prove only what they deliver](decisions/sources-outside-lanes.md)
 - [The catalog records lane edits](decisions/lane-edits-in-the-catalog.md)
 - [Retention does not wait for a lane](decisions/retention-beside-late-lanes.md)
+- [The days of a line that is not applied](decisions/days-of-an-unapplied-line.md)
 
 ### Privacy
 

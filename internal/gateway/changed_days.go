@@ -16,7 +16,7 @@ type unappliedRefund struct {
 }
 
 // findChangedDays returns the days that refund would change through its original: the original's, that of a voided
-// return's sale, and those of the sale's voids. Unless isRetained, the original is deleted, or unknown if days is empty.
+// return's sale, and those of the sale's voids. Unless isRetained, the original is deleted, or days is empty.
 func (e *engine) findChangedDays(refund unappliedRefund) (days daySet, isRetained bool, _ error) {
 	original, err := e.links.FindOriginal(refund.savedID)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
@@ -105,6 +106,39 @@ func TestTakeoverBeforeTheReleaseKeepsTheDayOfARefusedRefundsSale(t *testing.T) 
 	}
 }
 
+// failDirectPost posts transaction while one write fails.
+func (s *laneStore) failDirectPost(transaction simulate.Transaction) {
+	s.t.Helper()
+	s.disk.FailWrites(s.disk.GetWriteCount()+1, s.disk.GetWriteCount()+1)
+	_, err := s.Ingest(encodeLines(s.t, []simulate.Transaction{transaction}), false)
+	if refusal.GetCode(err) != refusal.Unavailable {
+		s.t.Fatalf("Ingest returns %v, expected a failed write", err)
+	}
+}
+
+func TestFailedDirectPostFlagsItsDayUntilItsTotalsAgree(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.reportUntil(directPostTime+30*time.Minute, s.a, s.b)
+	sale := newSale("direct", directPostTime, 100)
+	s.failDirectPost(sale)
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	s.reportUntil(3*oneDay, s.a, s.b)
+	s.requireUnverifiedDays("1..1")
+	s.sendThrough(s.a, sale)
+	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 1, 1)
+	s.requireHealed()
+}
+
+func TestFailedBatchOfALaneFlagsNothing(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.disk.FailWrites(s.disk.GetWriteCount()+1, s.disk.GetWriteCount()+1)
+	lines := encodeLines(t, []simulate.Transaction{newReturn("return", firstLaneSaleID, oneDay, 100)})
+	if _, err := s.IngestLane(lane.Header{Lane: "a", Outbox: "a2", IsRestart: true}, lines); err == nil {
+		t.Fatal("IngestLane has succeeded, expected a failed write")
+	}
+	s.requireHealed()
+}
+
 // The post on day 3 has a late sale of day 1, a refund of a sale of that day, or the void of that sale's return.
 func TestRandomDirectPostsFlagEachDayThatTheyChange(t *testing.T) {
 	const saleTime, postTime = oneDay + 12*time.Hour, 3*oneDay + 11*time.Hour
@@ -119,9 +153,12 @@ func TestRandomDirectPostsFlagEachDayThatTheyChange(t *testing.T) {
 			newVoid("posted", "sale", postTime), newVoid("posted", "return", postTime),
 			newReturn("sale", "sale", postTime, 100), // A conflict.
 		}[random.IntN(5)]
-		if _, err := s.Ingest(encodeLines(t, []simulate.Transaction{posted}), false); err == nil {
+		if seed%2 == 1 {
+			s.failDirectPost(posted)
+		} else if _, err := s.Ingest(encodeLines(t, []simulate.Transaction{posted}), false); err == nil {
 			t.Fatalf("seed %d: Ingest has accepted a direct post", seed)
 		}
+		s.sendThrough(s.a) // Its commit saves the marks of a failed post.
 		for step := range time.Duration(3) {
 			s.sendThrough(s.a)
 			switch random.IntN(4) {

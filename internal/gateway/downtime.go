@@ -45,6 +45,11 @@ func (e *engine) markDowntimes() {
 		return
 	}
 	e.markMissingRefunds(e.failedBatchDays.refunds)
+	failedPostDays := e.failedBatchDays.all.subtract(e.state.VerifiedDays)
+	for day := range e.addUnexpectedDays(failedPostDays).subtract(e.state.UnverifiedDays).iterateDays {
+		e.state.UnverifiedDays.add(day, day)
+		e.needsCheckpoint = true
+	}
 	days := slices.Clone(e.failedBatchDays.all)
 	for _, downtime := range append(e.clock.listDowntimes(e.savedClock), e.refreshUnmeasuredRestarts()...) {
 		if !isCovered {
@@ -71,7 +76,7 @@ func (e *engine) listDifferingRefundDays() (days daySet) {
 	for day := range e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].intersect(e.state.UnverifiedDays).iterateDays {
 		differences := e.compareControlTotals(day, waitingVoidCounts[day])
 		count, hasOtherCount := differences["transaction_count"]
-		if e.state.Origins[day].Origins&anyImport == 0 &&
+		if e.state.Origins[day].Origins&anyImport == 0 && !e.hasLanes(day) &&
 			(differences["refund_cents"] != 0 || hasOtherCount && count != differences["footfall"]) {
 			days.add(day, day)
 		}
@@ -80,24 +85,35 @@ func (e *engine) listDifferingRefundDays() (days daySet) {
 }
 
 // markMissingRefunds flags the days that a missing refund of each of days can revise, until that day is verified. Their
-// own control totals do not count it. They are all of its window, since the mark must not show the day of one basket.
+// own control totals do not count it. They are all that it can, since the mark must not show the day of one basket.
 func (e *engine) markMissingRefunds(days daySet) {
 	for day := range days.subtract(e.state.VerifiedDays).iterateDays {
-		dayStart, _ := e.store.Calendar.GetDayBounds(day)
-		revised := slices.Clone(e.state.RevisedDays[day])
-		for saleDay := e.getFirstDoubtfulDay(dayStart.Unix()); saleDay < day; saleDay++ {
-			if e.state.Activity[saleDay] != nil {
-				revised.add(saleDay, saleDay)
-			}
-		}
-		if e.hasLanes(day) || slices.Equal(revised, e.state.RevisedDays[day]) {
+		revised := e.listRevisableDays(day)
+		revised.addAll(e.state.RevisedDays[day])
+		if slices.Equal(revised, e.state.RevisedDays[day]) {
 			continue
 		} else if e.state.RevisedDays == nil {
 			e.state.RevisedDays = map[cell.Day]daySet{}
 		}
 		e.state.UnverifiedDays.add(day, day)
 		e.state.RevisedDays[day], e.needsCheckpoint = revised, true
+		e.addUnexpectedDays(revised)
 	}
+}
+
+// addUnexpectedDays keeps the lanes from proving days, also to a successor. It returns those that have lanes.
+func (e *engine) addUnexpectedDays(days daySet) (laneDays daySet) {
+	for _, dayRange := range days {
+		laneDays.addAll(e.selectLaneDays(dayRange.First, dayRange.Last))
+	}
+	if len(laneDays) == 0 {
+		return nil
+	}
+	if added := laneDays.subtract(slices.Concat(e.listOutsideDays(), e.state.Lanes.UnexpectedDays)); len(added) > 0 {
+		e.state.Lanes.UnexpectedDays.addAll(added)
+		e.needsCheckpoint = true
+	}
+	return laneDays
 }
 
 func (c *trustedClock) canRestartGrow() bool {

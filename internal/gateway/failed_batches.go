@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
@@ -36,23 +37,28 @@ func (d failedDays) join(other failedDays) failedDays {
 type failedDayRanges [2][maxFailedRangeCount]struct{ First, Last int32 }
 
 // addFailedBatches notes that group was not saved. Unless it is sent again, today and the days of its lines lack it.
+// On a day with lanes that holds only for a direct post, since an outbox or an import sends its batch again.
 func (s *session) addFailedBatches(group []*batch) {
 	if s.store.TillsRetry {
 		return
 	}
 	now := s.clock.readTime().now
-	today := s.getDay(now.Unix())
-	days := failedDays{all: daySet{{First: today, Last: today}}}
+	var days failedDays
 	for _, member := range group {
+		addDay := func(set *daySet, instant time.Time) {
+			if day := s.getDay(instant.Unix()); member.laneRefusal != nil || !s.hasLanes(day) {
+				set.add(day, day)
+			}
+		}
+		addDay(&days.all, now)
 		for index := range member.lines {
 			line := &member.lines[index]
 			if member.lane != nil || now.Sub(line.Time) > s.getWindow() {
 				continue
 			}
-			day := s.getDay(minTime(line.Time, now).Unix())
-			days.all.add(day, day)
+			addDay(&days.all, minTime(line.Time, now))
 			if line.OriginalID != "" {
-				days.refunds.add(day, day)
+				addDay(&days.refunds, minTime(line.Time, now))
 			}
 		}
 	}

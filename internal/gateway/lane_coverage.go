@@ -34,7 +34,8 @@ type laneState struct {
 	Verdicts       sharedVerdicts   `json:"verdicts,omitzero"`
 	// WindowDays is the correction window as of the last noteWindowEdit, or 0.
 	WindowDays int `json:"window_days,omitempty"`
-	// UnexpectedDays have a line of a lane that is not expected on them. The next release marks them.
+	// UnexpectedDays have a line of a lane that is not expected on them, or may lack a direct post that failed. The next
+	// release marks them.
 	UnexpectedDays daySet `json:"unexpected_days,omitempty"`
 	// ClearedThrough has, for each day that was cleared before its end, the time that was released by then, in Unix
 	// seconds. The lanes must report the rest of that day.

@@ -86,3 +86,20 @@ func TestRefundThatADowntimeDropsFlagsItsSaleWithoutTotals(t *testing.T) {
 		t.Error("day 0 is exact without the refund of its sale")
 	}
 }
+
+func TestFailedSaveOfAVoidFlagsTheSaleOfItsReturn(t *testing.T) {
+	s := newVerifiedStore(t)
+	s.setCorrectionWindow(4)
+	s.advanceTo(3*oneDay + 12*time.Hour)
+	s.send(newReturn("return", "first-0", 3*oneDay+12*time.Hour, 100))
+	s.advanceTo(6*oneDay + 12*time.Hour)
+	s.disk.FailWrites(s.disk.GetWriteCount()+1, s.disk.GetWriteCount()+1)
+	void := newVoid("void", "return", 6*oneDay+12*time.Hour)
+	if _, err := s.Ingest(encodeLines(t, append(newSales("failed", 1, 6*oneDay), void)), false); err == nil {
+		t.Fatal("Ingest has succeeded, expected a failed write")
+	}
+	s.advanceTo(8 * oneDay)
+	if !s.isFlagged(0) {
+		t.Error("day 0 is exact with the voided return")
+	}
+}

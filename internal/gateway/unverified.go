@@ -43,7 +43,7 @@ func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	e.markMissingRefunds(e.listDifferingRefundDays())
 	days := slices.Clone(e.state.UnverifiedDays)
 	days.removeAll(e.state.VerifiedDays)
-	days.removeAll(e.state.Lanes.CoveredDays.subtract(e.listOutsideDays()))
+	days.removeAll(e.state.Lanes.CoveredDays.subtract(e.listOutsideDays()).subtract(e.state.Lanes.UnexpectedDays))
 	days.addAll(e.listUnconfirmedCurrencyDays())
 	if !slices.Equal(days, e.state.UnverifiedDays) {
 		e.state.UnverifiedDays, e.needsCheckpoint = days, true

@@ -7,5 +7,5 @@
 - **Privacy.** An entry becomes a gap at the release of its hour, so the refusal makes no version. Until then only the outboxes' doubts have its days, under the next version's number, so that no adopted version supersedes them.
 - **Considered and rejected.** Marking the days like those of a failed batch: a batch that is then sent through a relay would leave a false flag. Resolving by id alone: a lane's till can use the same receipt numbers.
 - **Cost.** A refusal needs a commit. Past 4 MiB of entries the oldest are evicted, and their days need control totals even if a lane delivers them. So does a day whose gap a successor has adopted.
-- **Not covered.** A direct post that fails with 503, as on a full disk, marks no day with lanes. The till's next refused post does.
+- **Later bugs.** [A post that fails](failed-direct-post-leaves-day-exact.md), and [a takeover before the release](takeover-forgets-the-sale-of-a-refused-refund.md).
 - **Tests.** `gateway.TestRefusedDirectPostFlagsItsDay` and the others in `direct_posts_test.go`; the input `direct_post` of `recovery.TestRandomFailoversEndNoDoubtWithoutEvidence`

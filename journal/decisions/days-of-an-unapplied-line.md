@@ -7,7 +7,7 @@
 | It has | Days | Paths |
 |---|---|---|
 | The line | `findChangedDays`: the links of the retained original, or those kept of a deleted one | A late lane's refund, a refused post before its release |
-| Only the line's day | `listRevisableDays`: two correction windows, since a void can follow a return that follows its sale | A failed save, a refused refund of an unknown receipt |
+| Only the line's day | `listRevisableDays`: two correction windows, since a void can follow a return that follows its sale | A failed save, totals that differ in their refunds, a refused refund of an unknown receipt |
 | No gateway | The outbox reports a loss, whose days the gateway lists | A till's refusal |
 
 A release still fills `original_day` and `revised_days` of a rejected entry from the same links. They are separate fields, since totals and clearings end them differently.
