@@ -68,15 +68,24 @@ func (e *engine) markDowntimes() {
 	}
 }
 
-// listDifferingRefundDays returns the unverified days whose totals have other refunds or voids than the gateway.
-// An import follows its own refunds. The sign of a difference must not matter, since a remote caller could search for a
-// withheld refund with it.
+// listDifferingRefundDays returns the unverified days, and those of a lane's downtime, whose totals have other refunds
+// or voids than the gateway. An import follows its own refunds, and a lane that is only late delivers them. The sign of
+// a difference must not matter, since a remote caller could search for a withheld refund with it.
 func (e *engine) listDifferingRefundDays() (days daySet) {
 	waitingVoidCounts := e.countWaitingVoids()
-	for day := range e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].intersect(e.state.UnverifiedDays).iterateDays {
+	var downtimeDays daySet
+	for _, cursor := range e.state.Lanes.Cursors {
+		for _, span := range cursor.Downtimes {
+			downtimeDays.addAll(e.listSpanDays(span))
+		}
+	}
+	for day := range e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].iterateDays {
+		if !downtimeDays.contains(day) && (e.hasLanes(day) || !e.state.UnverifiedDays.contains(day)) {
+			continue
+		}
 		differences := e.compareControlTotals(day, waitingVoidCounts[day])
 		count, hasOtherCount := differences["transaction_count"]
-		if e.state.Origins[day].Origins&anyImport == 0 && !e.hasLanes(day) &&
+		if e.state.Origins[day].Origins&anyImport == 0 &&
 			(differences["refund_cents"] != 0 || hasOtherCount && count != differences["footfall"]) {
 			days.add(day, day)
 		}

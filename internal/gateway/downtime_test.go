@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/lane"
 )
 
 // newVerifiedStore returns a store at noon of day 1, whose first day is verified.
@@ -140,4 +141,23 @@ func TestCleanStopKeepsTheDaysOfFailedBatches(t *testing.T) {
 	s.requireNoError(s.Close())
 	s.restart(s.disk.CopyFiles())
 	s.requireUnverifiedDays("1..2")
+}
+
+func TestTotalsThatShowARefundOfALanesDowntimeFlagTheDayOfItsSale(t *testing.T) {
+	const downtimeStart = 3*oneDay + 12*time.Hour
+	for _, hasDowntime := range []bool{true, false} {
+		s := newSyncedLaneStore(t)
+		s.tradeInBothLanes(3*oneDay + 9*time.Hour)
+		start := testStart.Add(downtimeStart)
+		if hasDowntime {
+			s.b.downtimes = []lane.Span{{Since: start.UnixMilli(), Through: start.Add(time.Hour).UnixMilli()}}
+			s.reportUntil(4*oneDay, s.b)
+		}
+		s.reportUntil(4*oneDay+8*time.Hour, s.a) // Without a downtime, lane b is only late.
+		s.closeWithTotals(3, 4000, 100, 40)
+		s.reportUntil(4*oneDay+10*time.Hour, s.a)
+		if s.isFlagged(1) != hasDowntime {
+			t.Errorf("hasDowntime=%t: isFlagged(1)=%t; the gaps are %q", hasDowntime, !hasDowntime, s.formatGaps())
+		}
+	}
 }
