@@ -71,7 +71,10 @@ func Start(t testing.TB, settings ...string) *Server {
 		}
 	}
 	command := s.buildCommand("initdb", "-U", "postgres", "--auth=trust", "--no-sync", "--no-locale", "-E", "UTF8")
-	if output, err := command.CombinedOutput(); err != nil {
+	runtime.LockOSThread() // initdb ends with this thread, which another goroutine could lock and end.
+	output, err := command.CombinedOutput()
+	runtime.UnlockOSThread()
+	if err != nil {
 		t.Fatalf("initdb: %v\n%s", err, output)
 	}
 	s.Restart()
