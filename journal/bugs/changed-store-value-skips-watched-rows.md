@@ -17,3 +17,5 @@
 **Open.** In a journal that has had other stores, a changed value looks like a store that opens after this one has closed. `watch.TestChangedStoreValueInAJournalOfTheWholeChainIsNoticed` is marked.
 
 **Tests.** `watch.TestJournalThatContinuesUnderAnotherStoreValueWaitsForTheMapping`.
+
+**False flag.** An independent tester (a model) wrote an export in which another store begins after this one's last sale. It equals that of a renumbered store, and a relay's catalog has no other store's id, so it waits for the mapping. `watch.TestExportOfTwoStoresThatTradeInTurnIsRecorded` is marked.

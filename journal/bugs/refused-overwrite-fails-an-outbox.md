@@ -5,3 +5,4 @@
 - **Cause.** A receiver can have a staged line, so its sequence number cannot be taken back.
 - **Considered, not built.** Keeping the line staged until there is space. A line whose `Append` has failed would then always count later, and an outbox without a peer could deliver no batch that ends with it. A restart drops the line, and delivers the rest.
 - **Test.** `outbox.TestRefusedOverwriteDoesNotFailTheOutbox`, expected to fail.
+- **Second reading.** A second developer (a model) found no proof here that a fix is impossible. A failed line can already count later, through a receiver, and a batch could end before the staged lines. But `ErrFull` from `Commit` tells its callers that the entries are durable, so keeping them staged needs another error in each of them, and in `CommitBefore`. That was not built, and no code was run.
