@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -99,5 +100,49 @@ func TestResubmissionIsASourceOutsideTheLanes(t *testing.T) {
 	s.requireNoError(err)
 	if days := s.engine.listOutsideDays(); !slices.Equal(days, daySet{{First: getTestDay(1), Last: getTestDay(1)}}) {
 		t.Errorf("the days with an outside source are %v, expected day 1", days)
+	}
+}
+
+// takeOverAfterSecondImport imports into day 1, which has the mark of an earlier import and agreeing totals.
+func takeOverAfterSecondImport(t *testing.T, importTime time.Duration, hasLaterHeartbeat bool) *laneStore {
+	s := newSyncedLaneStore(t)
+	s.reportUntil(importTime, s.a, s.b)
+	s.syncCentral()
+	s.importHistory(s.syncCentral, newSales("first", 12, oneDay+15*time.Hour)...)
+	s.closeWithRecordedCounts(1, 1)
+	s.syncCentral()
+	s.sendHeartbeats()
+	if s.isFlagged(1) {
+		t.Fatal("day 1 is flagged before the second import")
+	}
+	_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{getTestDay(1)}})
+	s.requireNoError(err)
+	s.sendHeartbeats()
+	if codes := s.sendForCodes(true, newSales("second", 12, oneDay+16*time.Hour)...); codes != "" {
+		t.Fatalf("the second import has the rejections %q", codes)
+	}
+	if hasLaterHeartbeat {
+		s.sendHeartbeats()
+	}
+	s.takeOverAt(importTime + 12*time.Hour)
+	s.reportUntil(importTime+oneDay+9*time.Hour, s.a, s.b)
+	return s
+}
+
+func TestTakeoverFlagsTheDayOfASecondImport(t *testing.T) {
+	for importTime, hasLaterHeartbeat := range map[time.Duration]bool{3 * oneDay: false, 40 * oneDay: true} {
+		if !takeOverAfterSecondImport(t, importTime, hasLaterHeartbeat).isFlagged(1) {
+			t.Errorf("importTime=%s: day 1 is exact without the second import", importTime)
+		}
+	}
+}
+
+// See journal/bugs/takeover-forgets-an-import-into-an-old-day.md.
+func TestTakeoverBeforeTheNextHeartbeatFlagsTheOldDayOfASecondImport(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is exact without the second import`) {
+		return
+	}
+	if !takeOverAfterSecondImport(t, 40*oneDay, false).isFlagged(1) {
+		t.Error("day 1 is exact without the second import")
 	}
 }

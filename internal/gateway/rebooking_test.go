@@ -26,6 +26,13 @@ func TestReplayWithoutVerdictsKeepsARefundedVoidBesideManyNewRefunds(t *testing.
 	requireBookingBesideReturns(t, false, 140)
 }
 
+func TestReplayWithoutVerdictsAddsManySmallRefundsBesideARefundedVoid(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 1..1"`) {
+		return
+	}
+	requireBookingBesideReturns(t, false, 40)
+}
+
 // requireBookingBesideReturns is requireBookingAfterReplay for 12 late sales, and 12 returns of minCents or more.
 func requireBookingBesideReturns(t *testing.T, hasVerdicts bool, minCents int64) {
 	t.Helper()

@@ -41,30 +41,46 @@ func TestVoidOfASaleOnTheDayBeforeTheReplayKeepsItsRefund(t *testing.T) {
 	s.requireUnverifiedDays("")
 }
 
+// takeOverAfterResolvedRejection has a sale of 500 cents on day 2, which edit has rejected and a new id has replaced.
+func takeOverAfterResolvedRejection(t *testing.T, edit func(*chain.Catalog)) *laneStore {
+	s := newLaneStoreWithWindow(t, 4)
+	s.tradeDays(0, 2)
+	correct, sale := s.config.Catalog, newSale("rejected", 2*oneDay+10*time.Hour, 500)
+	sale.Currency = "EUR"
+	s.reviseCatalog(edit)
+	s.sendThrough(s.a, sale)
+	s.reviseCatalog(func(catalog *chain.Catalog) { catalog.Stores, catalog.Currency = correct.Stores, "" })
+	s.sendThrough(s.a, newSale("again", 2*oneDay+10*time.Hour, 500))
+	_, err := s.ResolveRejections([]string{"rejected"})
+	s.requireNoError(err)
+	s.tradeDays(3, 3)
+	s.requireGaps("")
+	s.requireUnverifiedDays("")
+	s.discardDoubts()
+	s.takeOverAt(3*oneDay + 12*time.Hour)
+	s.tradeDays(4, 5)
+	return s
+}
+
+func setOtherCurrency(catalog *chain.Catalog) { catalog.Currency = "USD" }
+
 func TestTakeoverFlagsTheDayOfAResolvedRejection(t *testing.T) {
 	for name, edit := range map[string]func(*chain.Catalog){
 		"closed":   func(catalog *chain.Catalog) { catalog.Stores[0].Closed = new(getTestDay(1)) },
-		"currency": func(catalog *chain.Catalog) { catalog.Currency = "USD" },
+		"currency": setOtherCurrency,
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := newLaneStoreWithWindow(t, 4)
-			s.tradeDays(0, 2)
-			correct, sale := s.config.Catalog, newSale("rejected", 2*oneDay+10*time.Hour, 500)
-			sale.Currency = "EUR"
-			s.reviseCatalog(edit)
-			s.sendThrough(s.a, sale)
-			s.reviseCatalog(func(catalog *chain.Catalog) { catalog.Stores, catalog.Currency = correct.Stores, "" })
-			s.sendThrough(s.a, newSale("again", 2*oneDay+10*time.Hour, 500))
-			_, err := s.ResolveRejections([]string{"rejected"})
-			s.requireNoError(err)
-			s.tradeDays(3, 3)
-			s.requireGaps("")
-			s.requireUnverifiedDays("")
-			s.discardDoubts()
-			s.takeOverAt(3*oneDay + 12*time.Hour)
-			s.tradeDays(4, 5)
-			s.requireUnverifiedDays("0..2")
-		})
+		t.Run(name, func(t *testing.T) { takeOverAfterResolvedRejection(t, edit).requireUnverifiedDays("0..2") })
+	}
+}
+
+// See journal/bugs/takeover-counts-resolved-rejections.md.
+func TestTotalsVerifyTheDayOfAResolvedRejectionAfterATakeover(t *testing.T) {
+	if knownbug.ExpectFailure(t, `differ by map\[footfall:-1 sales_cents:-500\]`) {
+		return
+	}
+	s := takeOverAfterResolvedRejection(t, setOtherCurrency)
+	if result := s.closeWithTotals(2, 4500, 0, 41); result.HasMismatch {
+		t.Errorf("the tills' totals differ by %v, expected no difference", result.Differences)
 	}
 }
 
@@ -188,4 +204,21 @@ func TestTakeoverAppliesNoVoidThatHadLackedItsDeletedSale(t *testing.T) {
 	s.tradeDays(6, 7)
 	s.requireGaps("")
 	s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
+}
+
+// See journal/bugs/takeover-lists-a-gap-for-a-late-void.md.
+func TestReplayedVoidOfADeletedSaleIsNoGapOfAnUnsettledDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `"rejected_transactions 1..1, rejected_transactions 8..8" after the takeover`) {
+		return
+	}
+	s := newLaneStoreWithWindow(t, 4)
+	s.tradeDays(0, 8)
+	s.sendThrough(s.a, newVoid("void", "a33h0m0s-0", 8*oneDay+10*time.Hour))
+	s.tradeDays(9, 9)
+	s.requireGaps("")
+	s.takeOverAt(9*oneDay + 12*time.Hour)
+	s.tradeDays(10, 16)
+	if gaps := s.formatGaps(); gaps != "" {
+		t.Errorf("the gaps are %q after the takeover, expected none", gaps)
+	}
 }

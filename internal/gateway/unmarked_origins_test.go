@@ -193,3 +193,26 @@ func TestDateWithinAnUnknownIDFollowsTheLagOfTheRecordedIDs(t *testing.T) {
 	s.settle()
 	s.requireFlaggedDays(4, 1, 2, 4)
 }
+
+// See journal/bugs/return-without-a-date-flags-every-imported-day.md, for the next test too.
+func TestReturnOfAnUndatedIDFlagsOnlyItsSalesDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[1 2 3 4\] are unverified, expected \[2 4\]`) {
+		return
+	}
+	s := newStoreWithOrigin(t, originImport)
+	s.send(newReturn("return", "T0010", 4*oneDay+time.Hour, 100)) // It means a sale of day 2.
+	s.advanceTo(5*oneDay + 8*time.Hour)
+	s.settle()
+	s.requireFlaggedDays(4, 2, 4)
+}
+
+func TestDateWithinTheFirstUnknownIDNarrowsTheFlaggedDays(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[1 2 3 4\] are unverified, expected \[1 4\]`) {
+		return
+	}
+	s := newStoreWithOrigin(t, originImport)
+	s.send(newReturn("return", formatReceiptID("T42%s%04d", 1, 10), 4*oneDay+time.Hour, 100))
+	s.advanceTo(5*oneDay + 8*time.Hour)
+	s.settle()
+	s.requireFlaggedDays(4, 1, 4)
+}

@@ -25,3 +25,6 @@ If the user data was lost before that, nothing linked the name with the subject,
 **Cost.** Everyone signs in again if that command named a subject or an unknown name, or if the link is lost. Each request with an earlier token scans the aliases.
 
 **Test.** `access.TestRevocationWithoutSubjectsOutlastsTheUserData`. It now writes the reserved name, as `operator.TestRevokingANameRevokesItsSubjects` requires of the command.
+
+**Open.** The command of 0.5.0 writes neither the subjects nor the reserved name. So the test's former input still occurs, and an earlier token without the name is accepted while the user data lacks the link.
+A second reader (a model) restored that input as the marked `access.TestRevocationByAnEarlierReleaseOutlastsTheUserData`, and tried no fix.

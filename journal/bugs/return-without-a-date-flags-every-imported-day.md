@@ -13,3 +13,6 @@
 **Tests replaced.** `TestReturnOfAnUndatedIDFlagsOnlyItsSalesDay` expected day 2 for a return of `T0010`, although days 1 to 3 had equal sales: a sale of day 1 gives the same input. `TestDateWithinAnUnknownIDNarrowsTheFlaggedDays` had no till's id in the spelling of the unknown one, so its digits could be a year and a number. It now has 20.
 
 **Tests.** `gateway.TestDateWithinAnUnknownIDNarrowsTheFlaggedDays`, `gateway.TestResentSaleEndsTheFlagsOfAReturnOfAnUndatedID`, `gateway.TestResentOriginalsEndTheFlagsOfUnlinkedRefunds` (900 seeds passed), `importer.TestImportOfTheNamedSaleVerifiesTheDaysOfAnUnlinkedReturn`.
+
+**Open.** Both old inputs still flag days that lack nothing, until the remedy. A second reader (a model) restored them as marked tests: `gateway.TestReturnOfAnUndatedIDFlagsOnlyItsSalesDay` and `gateway.TestDateWithinTheFirstUnknownIDNarrowsTheFlaggedDays`.
+No fix was tried, since each input is also that of a sale of another day.

@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -9,7 +12,10 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/chainfile"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -50,5 +56,39 @@ func TestWatchedFileNamesACategoryThatTheBundleLacks(t *testing.T) {
 	s.requireSuccess(err)
 	if cents := result.GetTotal("sales_cents"); cents != 10000 {
 		t.Errorf("the new category has %d cents, expected 10000", cents)
+	}
+}
+
+// Relay b has its own copy of the bundle, as on a machine without a gateway.
+// See journal/bugs/relay-without-a-gateway-is-not-renewed.md.
+func TestRelayWithoutAGatewayRenewsItsCertificate(t *testing.T) {
+	if knownbug.ExpectFailure(t, "the relay's certificate is not renewed") {
+		return
+	}
+	s, relayBundle := newLaneStore(t), filepath.Join(t.TempDir(), "bundle")
+	gatewayBundle, issuedAt := s.Gateways[0].BundleDirectory, time.Now().Add(10*pki.OneDay-pki.BundleValidity)
+	directory, err := bundle.OpenDirectory(s.BundleDirectory)
+	s.requireSuccess(err)
+	s.requireSuccess(directory.ReissueBundles([]pki.Node{{ID: s.Gateways[0].ID}}, issuedAt), directory.Close(),
+		os.CopyFS(relayBundle, os.DirFS(gatewayBundle)))
+	expiring, err := os.ReadFile(filepath.Join(relayBundle, bundle.CertificateFile))
+	s.requireSuccess(err)
+	waitForRenewal := func(ctx context.Context, bundlePath string) error {
+		return localcluster.WaitUntil(ctx, func() error {
+			current, err := os.ReadFile(filepath.Join(bundlePath, bundle.CertificateFile))
+			if bytes.Equal(current, expiring) {
+				return errors.New("it still expires in 10 days")
+			}
+			return err
+		})
+	}
+	s.pair, err = s.AddPair(s.Gateways[0], false)
+	s.requireSuccess(err)
+	s.pair.Machines[1].Relay.BundleDirectory = relayBundle
+	s.requireSuccess(s.pair.Start(s.ctx), waitForRenewal(s.ctx, gatewayBundle))
+	ctx, cancel := context.WithTimeout(s.ctx, 12*time.Second) // A standby polls its peer every 10 s.
+	defer cancel()
+	if err := waitForRenewal(ctx, relayBundle); err != nil {
+		t.Errorf("the relay's certificate is not renewed: %v", err)
 	}
 }

@@ -8,16 +8,28 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/signin"
 	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
-func TestRevocationOfANameOutlastsTheUserData(t *testing.T) { checkRevocationAcrossLoss(t, true) }
+func TestRevocationOfANameOutlastsTheUserData(t *testing.T) {
+	checkRevocationAcrossLoss(t, func(subjects []string) []string { return subjects })
+}
 
 // operator.RevokeUser writes such a revocation, and fails, if no aggregator lists the subjects.
 func TestRevocationWithoutSubjectsOutlastsTheUserData(t *testing.T) {
-	checkRevocationAcrossLoss(t, false)
+	checkRevocationAcrossLoss(t, func([]string) []string { return []string{chain.UnlistedSubjects} })
 }
 
-func checkRevocationAcrossLoss(t *testing.T, revokesSubjects bool) {
+// The command of 0.5.0 revokes only the name.
+func TestRevocationByAnEarlierReleaseOutlastsTheUserData(t *testing.T) {
+	if knownbug.ExpectFailure(t, "a token without a name after the loss") {
+		return
+	}
+	checkRevocationAcrossLoss(t, func([]string) []string { return nil })
+}
+
+// checkRevocationAcrossLoss revokes a name, and what selectRevoked returns for its subjects.
+func checkRevocationAcrossLoss(t *testing.T, selectRevoked func(subjects []string) []string) {
 	p := startMockProvider(t, "")
 	session, err := p.signIn(acceptCode)
 	p.requireNoError(err)
@@ -26,10 +38,7 @@ func checkRevocationAcrossLoss(t *testing.T, revokesSubjects bool) {
 	revised.RevokedUsers = []chain.UserRevocation{{User: "Mia@example.com", Time: now}}
 	subjects, err := p.tokens.SignIn.ListSubjects(revised.ListUserDigests()[0].Digest)
 	p.requireNoError(err)
-	if !revokesSubjects {
-		subjects = []string{chain.UnlistedSubjects}
-	}
-	for _, subject := range subjects { // As in operator.RevokeUser.
+	for _, subject := range selectRevoked(subjects) { // As in operator.RevokeUser.
 		revised.RevokedUsers = append(revised.RevokedUsers, chain.UserRevocation{User: subject, Time: now})
 	}
 	p.catalog = &revised

@@ -38,6 +38,9 @@ func (f *fixture) requireGaps(duration time.Duration, expected ...cell.Day) {
 	if !slices.Equal(days, expected) {
 		f.Fatalf("the days %d are gaps, expected %d\n%s", days, expected, &f.log)
 	}
+	if isRefundGap := f.listRefundGaps(); len(expected) == 0 && len(isRefundGap) > 0 {
+		f.Fatalf("%d days are gaps for an unknown refund, expected none\n%s", len(isRefundGap), &f.log)
+	}
 }
 
 func (f *fixture) archiveFile(name string) { f.moveFile(name, filepath.Join(f.TempDir(), name)) }

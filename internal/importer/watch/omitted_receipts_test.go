@@ -25,6 +25,18 @@ func TestRotationOfAJournalWithOnlyOmittedReceiptsMakesNoGap(t *testing.T) {
 	})
 }
 
+func TestRotationOfAJournalWithoutACurrentReceiptMakesNoGap(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.clockLead.Store(int64(100 * oneDay))
+		f.appendText("journal", header+formatRows(1, 2, 3))
+		f.startWatcher()
+		f.requireSaved(0, "", true)
+		f.writeText("copy", f.readText("journal"))
+		f.writeText("journal", header)
+		f.requireSaved(2*idleTimeout+3*rotationDelay, "", true)
+	})
+}
+
 func TestRollingExportRepeatsNoOmittedReceipt(t *testing.T) {
 	for _, age := range []time.Duration{50 * oneDay, 200 * oneDay} {
 		runFixture(t, func(f *fixture) {

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strconv"
 	"testing"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // A retired store has no gateway that could end a refusal.
@@ -157,5 +159,31 @@ func TestReplacedNodeFromBeforeATotalLossIsNoCurrentStateOfANewGateway(t *testin
 		}
 		return err
 	})
+	s.requireUnavailable()
+}
+
+// The new gateway has epoch 1, so the old disk has the higher head.
+// See journal/bugs/old-disk-replaces-a-new-gateways-history.md.
+func TestOldDiskFromBeforeATotalLossIsNoCurrentStateOfANewGateway(t *testing.T) {
+	if knownbug.ExpectFailure(t, `answers for the restored store`) {
+		return
+	}
+	f := startFixture(t, fixtureOptions{storeCount: 1})
+	s, member := f.stores[0], f.Aggregators[0]
+	s.restartAtTillTime()
+	f.sellAndSync(2)
+	oldDisk := f.backUpDisk(member.Node)
+	f.sellAndSync(2)
+	f.requireNoError(s.Wipe())
+	for _, node := range f.Aggregators {
+		f.requireNoError(node.Wipe())
+	}
+	f.resetMinVersions()
+	f.requireNoError(f.StartAggregators(f.ctx))
+	s.restartAtTillTime()
+	s.waitForStatus("acked", func(status gatewayStatus) bool { return status.AckedVersion > 0 })
+	s.Kill()
+	f.replaceDisk(member.Node, oldDisk)
+	f.requireNoError(member.Restart(f.ctx))
 	s.requireUnavailable()
 }

@@ -10,7 +10,7 @@ import (
 
 // Each of these seeds answers an old version if one ready member lets a replica omit a stopped former replica's state.
 func TestNewReplicaAnswersNoEmptyStateAfterASkippedMove(t *testing.T) {
-	for _, seed := range []uint64{207469, 215726} {
+	for _, seed := range []uint64{109032, 207469, 215726} {
 		if err := runHandoverSeed(seed).failure; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -176,7 +176,7 @@ func (w *world) checkAnswer(
 ) {
 	head := crdt.GetHead(summary)
 	w.recordEvent("answer", p.id, store, head)
-	if head.Version < before.newest.Version && (summary != nil || !w.allowsMissingStores) {
+	if head.Version < before.newest.Version && (summary != nil || before.newest.Version > w.lostVersions[store]) {
 		w.reportFailure("store %d: %s answered %+v after %+v was acked or answered", store, p.id, head, before.newest)
 	}
 	if (content{summary.GetDigest(), salesCents}) != before.sent[head] {

@@ -98,7 +98,9 @@ func runRepeatedLossSeed(seed uint64) *scheduler {
 	w.crashAggregator("aggregator killed", replicas[2])
 	if event != "central restore" && len(lost) == len(replicas) {
 		event = "total loss"
-		w.allowsMissingStores = true
+		for store, h := range w.history {
+			w.lostVersions[store] = h.newest.Version
+		}
 	}
 	w.replaceDisks(event, image, lost...)
 	w.scheduleRepeatedly(300*time.Millisecond<<random.IntN(4), w.injectOutage)

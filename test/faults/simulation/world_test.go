@@ -38,8 +38,9 @@ type world struct {
 	hasSkippedMove [2]bool
 	// hasLostMajority means that a grant may lack acked states.
 	hasLostMajority bool
-	// allowsMissingStores means that an answer may have no state of a store, which a query reports as partial.
-	allowsMissingStores bool
+	// lostVersions has each store's newest version at a total loss. Until a later one is acked or answered, an answer
+	// may have no state of the store, which a query reports as partial.
+	lostVersions [storeCount]uint64
 
 	finishesAsRepair    bool          // Moves end by the rule of automatic repair, which skips silent replicas.
 	runsRepairs         bool          // The aggregators make all moves, with the real planner.
