@@ -125,14 +125,14 @@ func (s *fingerprintStore) listByTime(instant time.Time) (entries []fingerprint)
 	return entries
 }
 
-// countByLane returns the number of fingerprints of lane on the UTC day.
-func (s *fingerprintStore) countByLane(lane uint32, day cell.Day) (count int) {
+// listTimesByLane returns the times of the fingerprints of lane on the UTC day.
+func (s *fingerprintStore) listTimesByLane(lane uint32, day cell.Day) (times []time.Time) {
 	for _, entry := range s.loadDay(day).entries {
 		if entry.Lane == lane {
-			count++
+			times = append(times, entry.getTime())
 		}
 	}
-	return count
+	return times
 }
 
 // putEntry adds entry, or replaces the one that has its id and content.

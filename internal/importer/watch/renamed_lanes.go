@@ -5,7 +5,9 @@ package watch
 
 import (
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer"
@@ -24,14 +26,16 @@ type laneMatch struct {
 	receipt *importer.JournalReceipt
 }
 
-// listLaneMatches omits the matches with a receipt that receipts has too, since those are two receipts.
+// listLaneMatches omits the matches with a receipt that receipts has too, since those are two receipts. Its id
+// alone does not show that, because a lane can get the former name of another.
 func (w *Watcher) listLaneMatches(receipts []importer.JournalReceipt) (matches []laneMatch) {
-	getReadIDs := sync.OnceValue(func() map[uint64]bool {
-		isRead := map[uint64]bool{}
+	getTimesByID := sync.OnceValue(func() map[uint64][]time.Time {
+		timesByID := map[uint64][]time.Time{}
 		for _, r := range receipts {
-			isRead[w.hashSecret([]byte(r.ID))] = true
+			idHash := w.hashSecret([]byte(r.ID))
+			timesByID[idHash] = append(timesByID[idHash], r.Time)
 		}
-		return isRead
+		return timesByID
 	})
 	for index := range receipts {
 		r := &receipts[index]
@@ -39,9 +43,11 @@ func (w *Watcher) listLaneMatches(receipts []importer.JournalReceipt) (matches [
 			continue
 		}
 		for _, saved := range w.fingerprints.listByNumber(w.hashSecret([]byte(r.Number)), r.Time) {
-			isSameTime := saved.UnixTime == r.Time.Unix() ||
-				(saved.LacksSeconds || r.LacksSeconds) && mapping.CanBeSameTime(saved.getTime(), r.Time)
-			if !isSameTime || saved.Lane == 0 || getReadIDs()[saved.ID] {
+			isSameTime := func(instant time.Time) bool {
+				return saved.UnixTime == instant.Unix() ||
+					(saved.LacksSeconds || r.LacksSeconds) && mapping.CanBeSameTime(saved.getTime(), instant)
+			}
+			if !isSameTime(r.Time) || saved.Lane == 0 || slices.ContainsFunc(getTimesByID()[saved.ID], isSameTime) {
 				continue
 			}
 			current := w.buildFingerprint(r)
@@ -53,7 +59,19 @@ func (w *Watcher) listLaneMatches(receipts []importer.JournalReceipt) (matches [
 	return matches
 }
 
-// listRenamedReceipts returns the matches of each change that, on some UTC day, most receipts of one of its lanes have.
+// countCovered returns the number of instants from the minute of the first of others to that of their last.
+func countCovered(instants, others []time.Time) (count int) {
+	covered := period{}.include(others...)
+	for _, instant := range instants {
+		if covered.First.Sub(instant) < time.Minute && instant.Sub(covered.Last) < time.Minute {
+			count++
+		}
+	}
+	return count
+}
+
+// listRenamedReceipts returns the matches of each change that, on some UTC day, most receipts of one of its lanes have,
+// or most of both in the period that both cover.
 // Fewer than minRenamedCount count only at the start of a content that was written after their time, as an export is.
 func (w *Watcher) listRenamedReceipts(
 	file *watchedFile, receipts []importer.JournalReceipt,
@@ -68,9 +86,10 @@ func (w *Watcher) listRenamedReceipts(
 	}
 	getLaneDay := func(r *importer.JournalReceipt) laneDay { return laneDay{r.Lane, cell.GetDay(r.Time.UTC())} }
 	matches := w.listLaneMatches(receipts)
-	readCounts, matchCounts, isExported := map[laneDay]int{}, map[changeDay]int{}, map[changeDay]bool{}
+	readTimes, matchCounts, isExported := map[laneDay][]time.Time{}, map[changeDay]int{}, map[changeDay]bool{}
 	for index := 0; index < len(receipts) && matches != nil; index++ {
-		readCounts[getLaneDay(&receipts[index])]++
+		key := getLaneDay(&receipts[index])
+		readTimes[key] = append(readTimes[key], receipts[index].Time)
 	}
 	for _, match := range matches {
 		key := changeDay{match.laneChange, getLaneDay(match.receipt)}
@@ -80,8 +99,9 @@ func (w *Watcher) listRenamedReceipts(
 	}
 	isEvident := map[laneChange]bool{}
 	for key, count := range matchCounts {
-		if (count >= minRenamedCount || isExported[key]) &&
-			2*count > min(readCounts[key.laneDay], w.fingerprints.countByLane(key.savedLane, key.day)) {
+		read, saved := readTimes[key.laneDay], w.fingerprints.listTimesByLane(key.savedLane, key.day)
+		overlapCount := max(countCovered(read, saved), countCovered(saved, read))
+		if (count >= minRenamedCount || isExported[key]) && 2*count > min(len(read), len(saved), overlapCount) {
 			isEvident[key.laneChange] = true
 		}
 	}

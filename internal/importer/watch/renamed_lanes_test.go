@@ -74,3 +74,37 @@ func TestReturnOfAReceiptOfARenamedLaneIsAGap(t *testing.T) {
 		}
 	})
 }
+
+func TestRenamedLaneSavesNoReceiptOfAShortOverlapAgain(t *testing.T) {
+	numbers := []int{2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30, 32}
+	for overlapCount := 1; overlapCount <= 4; overlapCount++ {
+		runFixture(t, func(f *fixture) {
+			f.appendText("first", header+formatRows(numbers[:9]...))
+			f.startWatcher()
+			f.requireGaps(2 * idleTimeout)
+			f.writeText("second", header+formatLaneRows("POS01", numbers[9-overlapCount:]...))
+			f.requireGaps(2*idleTimeout, 0)
+			if len(f.saved) != len(numbers)+1 {
+				t.Errorf("saved %q, expected each of %d once, and one gap", f.saved, numbers)
+			}
+		})
+	}
+}
+
+func TestLaneWithTheFormerNameOfAnotherSavesNoReceiptAgain(t *testing.T) {
+	formatExport := func(lanes [2]string) string {
+		return linkedHeader + formatLinkedRows(formatLaneRows(lanes[0], 1, 2, 3)+
+			strings.ReplaceAll(formatLaneRows(lanes[1], 1, 2, 3), " 15:", " 14:"))
+	}
+	for _, lanes := range [][2]string{{"2", "3"}, {"2", "1"}} {
+		runFixture(t, func(f *fixture) {
+			f.writeText(".mapping", linkedMappingText)
+			f.appendText("first", formatExport([2]string{"1", "2"}))
+			f.startWatcher()
+			f.requireGaps(2 * idleTimeout)
+			f.saved = nil
+			f.writeText("second", formatExport(lanes))
+			f.requireSaved(2*idleTimeout, "gap", true)
+		})
+	}
+}
