@@ -34,28 +34,34 @@ func (r *JournalReceipt) MarkLines() [][]byte {
 // EncodeGapLine returns an invalid transaction, which makes a gateway list the day of instant as a gap, and that of
 // OriginalID unless it is empty. Unlike a report, it stays in an outbox, so the gap survives a failover.
 func EncodeGapLine(cause, originalID string, instant time.Time) []byte {
-	return encodeInvalidLine(cause, "", originalID, instant)
+	if originalID != "" {
+		return encodeInvalidLine(client.TypeVoid, cause, "", originalID, instant)
+	}
+	return encodeInvalidLine(client.TypeSale, cause, "", "", instant)
+}
+
+// EncodeRefundGapLine is EncodeGapLine for a day that a refund of another day can change. The control totals of neither
+// day show whether that refund is applied, so the line is a void, whose gap lasts until its entry is resolved.
+func EncodeRefundGapLine(cause string, instant time.Time) []byte {
+	return encodeInvalidLine(client.TypeVoid, cause, ":refund", "", instant)
 }
 
 // RefundableSuffix ends the id of a line of EncodeRefundableLines.
 const RefundableSuffix = ":refundable"
 
-// EncodeRefundableLines returns a gap line for each day that refunds of unknown originals, from first to last, can
-// change. The control totals of a day end its gap.
+// EncodeRefundableLines returns a line like that of EncodeRefundGapLine for each day that refunds of unknown originals,
+// from first to last, can change.
 func EncodeRefundableLines(settings *mapping.Settings, cause string, first, last time.Time) (lines [][]byte) {
 	for _, day := range listRefundableDays(settings, settings.GetBusinessDay(first), settings.GetBusinessDay(last)) {
-		lines = append(lines, encodeInvalidLine(cause, RefundableSuffix, "", getDayStart(settings, day)))
+		lines = append(lines, encodeInvalidLine(client.TypeVoid, cause, RefundableSuffix, "", getDayStart(settings, day)))
 	}
 	return lines
 }
 
-func encodeInvalidLine(cause, idSuffix, originalID string, instant time.Time) []byte {
+func encodeInvalidLine(kind, cause, idSuffix, originalID string, instant time.Time) []byte {
 	transaction := client.Transaction{
 		ID:   receipt.FormatReportID(xxh3.HashStringSeed(cause+originalID, uint64(instant.Unix()))) + idSuffix,
-		Type: client.TypeSale, Time: instant.UTC(), Lines: []client.Line{{AmountCents: 1 << 62}},
-	}
-	if originalID != "" {
-		transaction.Type, transaction.OriginalID = client.TypeVoid, originalID
+		Type: kind, OriginalID: originalID, Time: instant.UTC(), Lines: []client.Line{{AmountCents: 1 << 62}},
 	}
 	line, _ := json.Marshal(transaction) // Only a year past 9999 fails.
 	return line

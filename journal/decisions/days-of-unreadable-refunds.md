@@ -26,6 +26,6 @@ A void or a linked return revises the day of its sale. An independent tester (a 
 ## Remedies and costs
 
 - An import's gaps all end when the refund's own day is verified. A void needs `transaction_count` for that.
-- A watcher's end day by day, with control totals, as after any loss of a lane. Those of an earlier day do not count a later refund, so restore the file first.
+- A watcher's are malformed voids, so they end only when their entries are resolved. [Control totals used to end them](../bugs/totals-end-the-gap-of-a-watched-refund.md).
 - A watcher's gap without a cause, such as a truncation whose copy is outside the pattern, now covers the window too.
 - The window adds one entry for each day to the rejected list, once for each read that has such a record.
