@@ -22,6 +22,8 @@ type testOutbox struct {
 	losses     []lane.Span
 	// confirmations is aligned with lines in the outbox of a relay, and otherwise empty.
 	confirmations []lane.Confirmation
+	// watchedID is that of a line whose id a watcher has derived.
+	watchedID string
 }
 
 // laneStore is a testStore with the lanes "a" and "b".
@@ -65,7 +67,11 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 	if len(o.confirmations) > 0 {
 		header.Confirmations, header.CopyCount = o.confirmations[header.First:], 2
 	}
-	report, err = s.IngestLane(header, encodeLines(s.t, o.lines[header.First:]))
+	lines := encodeLines(s.t, o.lines[header.First:])
+	for index := range lines {
+		lines[index].HasDerivedID = o.watchedID != "" && lines[index].ID == o.watchedID
+	}
+	report, err = s.IngestLane(header, lines)
 	if err != nil || report.IsOutOfSequence {
 		s.t.Fatalf("IngestLane(%+v) = %+v, %v", header, report, err)
 	}

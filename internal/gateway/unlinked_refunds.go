@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // unlinkedRefund stands for the returns and voids with lines of one day that can have their originals on saleDays.
@@ -112,25 +113,43 @@ func (e *engine) hasAllRecords(day cell.Day) bool {
 }
 
 // listAwaitedCopies returns the sales of other origins than a refund's that added can repeat, if that refund names
-// added, whose day is flagged. To send that sale is the remedy of the flag, so it must not count twice.
+// added. To send that sale is the remedy of the flag, so it must not count twice. The result depends only on the log,
+// since a sale can precede the flag, and a retry or a replay can follow its end.
 func (e *engine) listAwaitedCopies(added *link.Record) (copies []*link.Record, _ error) {
-	if len(e.state.UnlinkedDays) == 0 || added.Kind != link.KindSale {
+	if added.Kind != link.KindSale {
 		return nil, nil
 	}
 	refund, err := e.links.FindRefund(added.ID)
-	if refund == nil || !e.state.listUnlinkedDays().contains(added.Day) {
+	if refund == nil {
 		return nil, err
 	}
-	key, times, origin := getAmountsKey(added), listEqualTimes(added.Time, true), e.getOrigin(refund)
-	_, err = e.scanDay(added.Day, e.state.Origins[added.Day].recordSpan, func(r *link.Record) error {
+	noted := e.state.Origins[added.Day]
+	origins := noted.Origins &^ (e.getOrigin(refund) &^ (originUnmarked | originUnmarkedImport))
+	if origins == 0 { // The refund has only overtaken its sale.
+		return nil, nil
+	}
+	key, times := getAmountsKey(added), listEqualTimes(added.Time, true)
+	addIfCopy := func(r *link.Record) error {
 		key.UnixTime = r.Time
-		if slices.Contains(times, r.Time) && getAmountsKey(r) == key &&
-			(e.getOrigin(r) != origin || origin&(originUnmarked|originUnmarkedImport) != 0) {
+		if slices.Contains(times, r.Time) && getAmountsKey(r) == key && e.getOrigin(r)&origins != 0 {
 			found := *r
 			found.Lines = slices.Clone(r.Lines)
 			copies = append(copies, &found)
 		}
 		return nil
+	}
+	if isWhole, err := e.scanDay(added.Day, noted.recordSpan, addIfCopy); isWhole || err != nil {
+		return copies, err
+	}
+	var buffered link.Record // A replay can bring the sale, its refund and added in one commit.
+	err = e.log.ScanBuffered(func(position txlog.Position, payload []byte) error {
+		if !link.Kind(payload[0]).IsTransaction() {
+			return nil
+		}
+		if err := buffered.Decode(position, payload); err != nil || buffered.IsDerived() {
+			return err
+		}
+		return addIfCopy(&buffered)
 	})
 	return copies, err
 }

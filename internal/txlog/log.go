@@ -116,6 +116,18 @@ func (l *Log) Append(payload []byte) Position {
 	return position
 }
 
+// ScanBuffered visits the records that the next commit writes, which Scan omits. The visitor must not call Append.
+func (l *Log) ScanBuffered(visit Visitor) error {
+	for offset := 0; offset < len(l.buffer); {
+		record := l.buffer[offset:][:getRecordBytes(l.buffer[offset:])]
+		if err := visit(l.committed+Position(offset), record[headerBytes:]); err != nil {
+			return err
+		}
+		offset += len(record)
+	}
+	return nil
+}
+
 // sealBuffer marks the buffered records as one commit, and sets their checksums.
 func (l *Log) sealBuffer() {
 	for offset := 0; offset < len(l.buffer); {

@@ -15,11 +15,11 @@ A refund that names [an id of another origin](derived-ids.md) flags each day on 
 | A log record for an alias | Not built. Each lookup of an id would have to follow it. |
 | **The sale, sent under the named id, redirects its refunds** | Built. The verdict "duplicate" is already evidence enough to drop a sale. A return gets an undo and a copy, and a void an undo and the usual effect, so the log needs no new kind of record. |
 
-A till's sales are not compared with watched ones, nor with other tills'. A sale that an unlinked refund names, on a flagged day, is compared with the other origins' sales of that day, or the remedy would count it twice.
+A till's sales are not compared with watched ones, nor with other tills'. A sale that an unlinked refund names, or once named, is compared with the other origins' sales of its day, or the remedy would count it twice. [That depends on no flag](../bugs/repeated-remedy-counts-a-sale-twice.md).
 
 ## Costs and what remains
 
-- While a store has such a flag, each sale costs two more lookups in the id index. A named sale costs a scan of its day.
+- Each sale costs two more lookups in the id index. A named sale costs a scan of its day.
 - No alias is saved, so a later refund of the same sale needs the sale again.
 - A refund of a sale that the store never had, or whose raw data is deleted, keeps its flags. No input shows that it is of no recorded sale.
 - A counter whose leading digits are the date on one day, in all of that day's ids, is taken for a date on that day.

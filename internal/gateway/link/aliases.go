@@ -32,14 +32,24 @@ func (l *Linker) NamesUnknownID(r *Record) (bool, error) {
 	if original, err := l.FindTransaction(r.OriginalID); original != nil || err != nil {
 		return false, err
 	}
+	redirection, err := l.findRedirection(r)
+	return redirection == nil && err == nil, err
+}
+
+// findRedirection returns the later record that has given r, an unlinked refund, another original, or nil.
+func (l *Linker) findRedirection(r *Record) (*Record, error) {
+	if !r.isUnlinked() {
+		return nil, nil
+	}
 	key := HashID(r.ID)
-	isRedirection := func(other *Record) bool { return other.ID == r.ID && other.OriginalID != r.OriginalID }
+	isRedirection := func(other *Record) bool {
+		return other.ID == r.ID && other.OriginalID != r.OriginalID && other.Sequence > r.Sequence
+	}
 	if r.Kind == KindVoid {
 		key = getDerivedKey(HashID(r.OriginalID))
 		isRedirection = func(other *Record) bool { return other.IsUndo && other.TargetSequence == r.Sequence }
 	}
-	redirection, err := l.FindFirstRecord(key, isRedirection)
-	return redirection == nil && err == nil, err
+	return l.FindFirstRecord(key, isRedirection)
 }
 
 // RedirectRefunds turns the refunds that name alias into refunds of sale, if they are in its window. It is idempotent.

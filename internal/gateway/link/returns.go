@@ -52,7 +52,7 @@ func (v *VoidState) dropCancelledLink(refund *Record) {
 }
 
 // listReturns returns the last record of each return of sale that is not voided. It leaves out the returns of an
-// earlier sale with the same id.
+// earlier sale with the same id, and those whose copies name another sale.
 func (l *Linker) listReturns(sale *Record, saleVoid *VoidState) (returns []*Record, err error) {
 	idHash := HashID(sale.ID)
 	records, err := l.findRecords(func(r *Record) bool { return r.Kind == KindReturn && r.OriginalID == sale.ID },
@@ -67,11 +67,12 @@ func (l *Linker) listReturns(sale *Record, saleVoid *VoidState) (returns []*Reco
 		if isOutdated || l.store.IsSaleDeleted(r) && r.SaleDay != sale.Day || r.SaleSequence == 0 && precedesSale(r, sale) {
 			continue
 		}
+		redirection, redirectionErr := l.findRedirection(r)
 		void, err := l.FindVoid(r)
-		if err != nil {
+		if err := cmp.Or(redirectionErr, err); err != nil {
 			return nil, err
 		}
-		if void.Time == NoVoid {
+		if void.Time == NoVoid && redirection == nil {
 			saleVoid.dropCancelledLink(r)
 			returns = append(returns, r)
 		}
