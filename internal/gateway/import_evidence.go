@@ -15,6 +15,8 @@ import (
 type importState struct {
 	Origins  map[cell.Day]dayOrigins `json:"origins,omitempty"`
 	Unmarked unmarkedRecords         `json:"unmarked,omitzero"`
+	// AllOrigins has those of each record so far.
+	AllOrigins originSet `json:"all_origins,omitempty"`
 	// LatestImportedTime is that of the latest transaction of anyImport, in Unix seconds, or 0.
 	LatestImportedTime int64 `json:"latest_imported_time,omitempty"`
 	// UnlinkedDays has, by the day of a refund, the days that may have its original under an id of another origin.

@@ -110,7 +110,7 @@ func (e *engine) noteOrigin(r *link.Record) {
 	noted.WindowDays = max(noted.WindowDays, e.catalog.CorrectionWindowDays, e.state.WindowDays)
 	if !r.IsDerived() {
 		origin := e.getOrigin(r)
-		noted.Origins |= origin
+		noted.Origins, e.state.AllOrigins = noted.Origins|origin, e.state.AllOrigins|origin
 		if span := noted.getSpan(origin); span != nil {
 			span.addRecord(r)
 		} else if origin == originTill {

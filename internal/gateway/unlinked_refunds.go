@@ -116,7 +116,7 @@ func (e *engine) hasAllRecords(day cell.Day) bool {
 // added. To send that sale is the remedy of the flag, so it must not count twice. The result depends only on the log,
 // since a sale can precede the flag, and a retry or a replay can follow its end.
 func (e *engine) listAwaitedCopies(added *link.Record) (copies []*link.Record, _ error) {
-	if added.Kind != link.KindSale {
+	if added.Kind != link.KindSale || e.state.AllOrigins == originTill {
 		return nil, nil
 	}
 	refund, err := e.links.FindRefund(added.ID)
@@ -129,16 +129,19 @@ func (e *engine) listAwaitedCopies(added *link.Record) (copies []*link.Record, _
 		return nil, nil
 	}
 	key, times := getAmountsKey(added), listEqualTimes(added.Time, true)
-	addIfCopy := func(r *link.Record) error {
+	addIfCopy := func(r *link.Record) {
 		key.UnixTime = r.Time
-		if slices.Contains(times, r.Time) && getAmountsKey(r) == key && e.getOrigin(r)&origins != 0 {
+		if !r.IsDerived() && slices.Contains(times, r.Time) && getAmountsKey(r) == key && e.getOrigin(r)&origins != 0 {
 			found := *r
 			found.Lines = slices.Clone(r.Lines)
 			copies = append(copies, &found)
 		}
-		return nil
 	}
-	if isWhole, err := e.scanDay(added.Day, noted.recordSpan, addIfCopy); isWhole || err != nil {
+	isWhole, err := e.scanDay(added.Day, noted.recordSpan, func(r *link.Record) error {
+		addIfCopy(r)
+		return nil
+	})
+	if isWhole || err != nil {
 		return copies, err
 	}
 	var buffered link.Record // A replay can bring the sale, its refund and added in one commit.
@@ -146,10 +149,11 @@ func (e *engine) listAwaitedCopies(added *link.Record) (copies []*link.Record, _
 		if !link.Kind(payload[0]).IsTransaction() {
 			return nil
 		}
-		if err := buffered.Decode(position, payload); err != nil || buffered.IsDerived() {
+		if err := buffered.Decode(position, payload); err != nil {
 			return err
 		}
-		return addIfCopy(&buffered)
+		addIfCopy(&buffered)
+		return nil
 	})
 	return copies, err
 }

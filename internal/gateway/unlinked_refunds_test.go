@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,9 +85,13 @@ func TestResentOriginalsEndTheFlagsOfUnlinkedRefunds(t *testing.T) {
 					s.sendFrom(refundOrigin, refund)
 				}
 			}
+			s.send(resent[:random.IntN(2)*random.IntN(len(resent)+1)]...) // These precede the flags.
 			s.advanceTo(5*oneDay + 8*time.Hour)
 			reference.advanceTo(5*oneDay + 8*time.Hour)
-			for _, sale := range resent {
+			for index, sale := range slices.Repeat(resent, 2) {
+				if index == len(resent) { // The others follow the end of the flags.
+					s.settle()
+				}
 				s.send(sale)
 				if random.IntN(3) == 0 {
 					s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))

@@ -10,6 +10,6 @@
 
 **Wrong guess.** That the flag was the only cause. The test of a replay still failed without it.
 
-**Cost.** Two more lookups in the id index for each sale. Not measured.
+**Cost.** Two more lookups in the id index for each sale, once the store has had an import, a watcher or an upgrade. Not measured.
 
 **Tests.** Those of `gateway/aliases_test.go`, and the early and repeated sends of `gateway.TestResentOriginalsEndTheFlagsOfUnlinkedRefunds`.

@@ -19,7 +19,7 @@ A till's sales are not compared with watched ones, nor with other tills'. A sale
 
 ## Costs and what remains
 
-- Each sale costs two more lookups in the id index. A named sale costs a scan of its day.
+- Once a store has had another origin than its tills, each sale costs two more lookups in the id index. A named sale costs a scan of its day.
 - No alias is saved, so a later refund of the same sale needs the sale again.
 - A refund of a sale that the store never had, or whose raw data is deleted, keeps its flags. No input shows that it is of no recorded sale.
 - A counter whose leading digits are the date on one day, in all of that day's ids, is taken for a date on that day.
