@@ -35,7 +35,7 @@ func TestOtherSaleUnderAnAliasMovesNoReturnAgain(t *testing.T) {
 }
 
 func TestReplayOfASaleUnderItsAliasLeavesNoWrongDayExact(t *testing.T) {
-	for _, sharesLane := range []bool{true} {
+	for _, sharesLane := range []bool{true, false} {
 		s := newSyncedLaneStore(t)
 		sale := newSale("recorded", oneDay+11*time.Hour, 100)
 		s.reportUntil(oneDay+12*time.Hour, s.a)

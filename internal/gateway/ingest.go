@@ -158,6 +158,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			return nil, err
 		case saved != &scratch:
 			member.countDuplicate(&report, line)
+			e.noteAliasVerdict(member, line, saved)
 		default:
 			report.Accepted++
 			e.noteUnstableVerdict(member, line.Time, nil, arrived)

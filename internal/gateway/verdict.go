@@ -162,6 +162,15 @@ func (e *engine) noteUnstableVerdict(member *batch, instant time.Time, verdict *
 	}
 }
 
+// noteAliasVerdict follows line, which repeats saved. If that sale has another id, only a refund can have shown them to
+// be one, and a replay can bring line before either. So no lane proves its day.
+func (e *engine) noteAliasVerdict(member *batch, line *pos.Line, saved *link.Record) {
+	isAlias := saved.Kind == link.KindSale && saved.SuffixBytes == 0 && saved.ID != line.ID
+	if member.lane != nil && isAlias && e.getReplayStart() <= saved.Day {
+		member.lane.doubts.Outside.add(saved.Day, saved.Day)
+	}
+}
+
 // noteUnrepeatableRejection follows a new rejection of line. If that depends on the log or the catalog, a replay can
 // save the line after it has been entered again, so no lane proves its day. A void that waits needs no new entry.
 func (e *engine) noteUnrepeatableRejection(member *batch, line *pos.Line, rejected *Rejection, arrived *arrival) {

@@ -7,6 +7,7 @@
 **Causes.** A named sale was compared with other origins' sales only while its day was flagged. The scan for those missed the records of the current commit, in which a replay has them. Once saved, the sale linked returns that were already redirected.
 
 **Fix.** The comparison depends only on the log, which keeps the refund as it arrived, and includes the buffered records. A return whose copy names another sale is no longer listed under its first original.
+A replay of another lane can still bring the named sale first, and count it twice. So a lane that has sent one no longer proves its day, which a takeover then flags.
 
 **Wrong guess.** That the flag was the only cause. The test of a replay still failed without it.
 
