@@ -66,6 +66,8 @@ type Journal struct {
 	// HasMore is set if the file continues. Otherwise HasPartialRecord is set if it ends inside a row, line or element.
 	HasMore, HasPartialRecord bool
 	IsArchive                 bool
+	// StoreChange is set if Receipts may lack records of this store under a new value. Next must then not be used.
+	StoreChange error
 }
 
 // JournalState says what a till can still add to a CSV file.
@@ -110,8 +112,7 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 	if err != nil {
 		return journal, err
 	}
-	journal.Next, journal.HasMore, journal.HasPartialRecord = request.Position, w.hasMore, w.isCut
-	journal.IsArchive = w.isArchive
+	journal = Journal{Next: request.Position, HasMore: w.hasMore, HasPartialRecord: w.isCut, IsArchive: w.isArchive}
 	if len(bytes.TrimSpace(w.text)) == 0 && !w.hasMore {
 		return journal, nil
 	}
@@ -137,6 +138,7 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 	if err := i.checkChainCurrency(); err != nil {
 		return journal, err
 	}
+	journal.StoreChange = p.source.CheckStoreChange()
 	i.rejectImplausibleDates(request.Now, false) // A gateway keeps a future receipt, and flags its stated day.
 	journal.Receipts, journal.HasPartialRecord = i.listJournalReceipts(p, request.Now), p.hasPartialRecord || w.isCut
 	if p.mayGrow || p.source.Rows != nil && request.State == JournalIdle && !request.OpenSince.IsZero() {

@@ -14,8 +14,9 @@
 
 **Cost.** A chain's journal that begins with this store waits for its next record. If none comes, the mapping must list that other store.
 
+**Regression.** The check failed the whole read, so a valid export with this store's receipts and then another's recorded no sale. An independent tester (a model) found it. This store's receipts are now saved, and the file stays unreadable.
+Its day is flagged until the mapping lists the other store: with `S2` as the store's new value, the same bytes lack sales. A relay's catalog has only its own store, so it cannot recognize the id. `watch.TestExportOfTwoStoresThatTradeInTurnIsRecorded` is marked.
+
 **Open.** In a journal that has had other stores, a changed value looks like a store that opens after this one has closed. `watch.TestChangedStoreValueInAJournalOfTheWholeChainIsNoticed` is marked.
 
-**Tests.** `watch.TestJournalThatContinuesUnderAnotherStoreValueWaitsForTheMapping`.
-
-**False flag.** An independent tester (a model) wrote an export in which another store begins after this one's last sale. It equals that of a renumbered store, and a relay's catalog has no other store's id, so it waits for the mapping. `watch.TestExportOfTwoStoresThatTradeInTurnIsRecorded` is marked.
+**Tests.** `watch.TestJournalThatContinuesUnderAnotherStoreValueWaitsForTheMapping`, `watch.TestOwnReceiptsBeforeAnUnlistedStoreValueAreSaved`.

@@ -6,11 +6,11 @@
 
 **Cause.** The first listing took its time from the unchecked wall clock. The reader rejected the receipts as future ones, dropped their stated days, and advanced. The periods of losses came from that time too.
 
-**Fix.** No file is read until a gateway has confirmed the lane's clock. Listings go on meanwhile under the last known time, and the periods that they end are extended to the first confirmed one, also across a restart.
+**Fix.** Until a gateway has confirmed the lane's clock, listings have the last known time, and the periods that they end are extended to the first confirmed one, also across a restart.
 The reader no longer rejects a receipt as a future one. A gateway that shares the wrong clock keeps it, and flags its stated day.
 
 **Failed attempt.** A clock that resumes at the time of its shutdown shows the downtime only once it is checked. Judging the directory's change at that later listing flagged each boot with a new journal, since its name was no longer new. The names are now remembered until then.
 
-**Cost.** The first read is a listing later. While an offline gateway and the relay dispute the time, no file is read, so one that is truncated meanwhile is a gap.
+**Cost.** The first read is a listing later. This fix first read no file meanwhile, which [lost sales](unchecked-clock-stops-the-watcher.md).
 
 **Tests.** `watch.TestStartUnderAWrongClockLosesNoReceipt`, the others of `clock_test.go`, and the step "wrong clock" of the random histories.

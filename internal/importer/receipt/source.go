@@ -88,8 +88,7 @@ func (s *Source) ReadFile(readContent func(*Source) error) error {
 
 // ReadContent calls read, and requires a file that names stores to name this one.
 func (s *Source) ReadContent(read func(*Source) error) error {
-	readError := read(s)
-	if err := cmp.Or(readError, s.change.err); err != nil {
+	if err := read(s); err != nil {
 		return fmt.Errorf("%s: %w", s.Path, err)
 	}
 	if !s.HasOwnStore && s.OtherStore != "" {

@@ -28,6 +28,9 @@ type storeChange struct {
 // MayChangeStore reports whether NoteStoreValue needs the next record.
 func (s *Source) MayChangeStore() bool { return s.IsJournal && !s.HasOtherStore }
 
+// CheckStoreChange fails if the records that were skipped as another store's can be this store's under a new value.
+func (s *Source) CheckStoreChange() error { return s.change.err }
+
 // NoteStoreValue follows each record at instant that names a store, while MayChangeStore holds.
 func (s *Source) NoteStoreValue(value, lane string, instant time.Time) {
 	change, lane := &s.change, mapping.NormalizeNumber(lane)

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -14,18 +15,53 @@ func TestStartUnderAWrongClockLosesNoReceipt(t *testing.T) {
 		runFixture(t, func(f *fixture) {
 			f.appendText("journal", formatLines(1))
 			f.startUnderWrongClock(clockError)
-			f.requireSaved(0, "", false)
+			time.Sleep(3 * rotationDelay)
 			f.correctClock()
-			f.requireSaved(0, "1:100", true)
+			f.requireSaved(pollInterval, "1:100", true)
 			f.stop()
 			f.appendText("journal", formatLines(2))
 			f.appendText("repeat", formatLines(1))
 			f.startUnderWrongClock(clockError)
-			f.requireSaved(0, "", false)
+			f.requireSaved(clockCheckTimeout, "2:100", clockError > 0)
 			f.correctClock()
-			f.requireSaved(3*rotationDelay, "2:100", true)
+			f.requireSaved(3*rotationDelay, "", true)
 		})
 	}
+}
+
+// No gateway confirms the clock while it is offline after a long downtime, or of release 0.5.0.
+func TestNightlyExportsAreSavedUnderAnUncheckedClock(t *testing.T) {
+	for _, clockError := range append(clockErrors, 0) {
+		runFixture(t, func(f *fixture) {
+			f.idleTimeout = 2 * rotationDelay
+			f.startWatcher()
+			f.stop()
+			f.startUnderWrongClock(clockError)
+			for number := 1; number <= 3; number++ {
+				f.writeText("export", header+formatRows(number))
+				f.requireSaved(dayEndMargin+time.Minute, fmt.Sprint(number, ":100"), clockError >= 0)
+			}
+			f.correctClock()
+			f.requireSaved(3*rotationDelay, "", true)
+		})
+	}
+}
+
+func TestUndatedRecordUnderAnUncheckedClockFlagsItsTrueDay(t *testing.T) {
+	runWatcher(t, func(f *fixture) {
+		f.stop()
+		f.clockLead.Store(int64(2 * oneDay))
+		f.startUnderWrongClock(-5 * oneDay)
+		f.appendText("journal", "1,3,never,milk,1,1.00\n"+formatRows(4))
+		time.Sleep(2 * idleTimeout)
+		f.kill()
+		f.correctClock()
+		f.startWatcher()
+		time.Sleep(3 * rotationDelay)
+		if _, isGap := (&history{fixture: f}).recordLines(); !isGap[f.getDay(f.getTrueTime())] {
+			t.Errorf("the gaps are %v, expected the day of the record", isGap)
+		}
+	})
 }
 
 func TestLossUnderAWrongClockFlagsTheTrueDays(t *testing.T) {

@@ -93,3 +93,15 @@ func TestEarlyCopyOfAnIdleFileMakesNoGap(t *testing.T) {
 		f.requireGaps(3 * rotationDelay)
 	})
 }
+
+func TestReplacedJournalThatIsTruncatedUnreadKeepsItsHeader(t *testing.T) {
+	runWatcher(t, func(f *fixture) {
+		f.writeText(".temporary", f.readText("journal"))
+		f.moveFile(".temporary", f.getPath("journal"))
+		f.writeText("journal.1", f.readText("journal"))
+		f.writeText("journal", "")
+		f.requireSaved(2*idleTimeout, "2:100", true)
+		f.appendText("journal", formatRows(3))
+		f.requireSaved(2*idleTimeout, "3:100", true)
+	})
+}

@@ -66,7 +66,8 @@ type listedFile struct {
 type listing struct {
 	files map[fileID]listedFile
 	observation
-	listedAt time.Time
+	// laneTime is StoreTime, or what the clock shows while it is unchecked.
+	listedAt, laneTime time.Time
 	// unobservedTime is the longest interval since the last takeListing in which the directory changed unobserved.
 	unobservedTime time.Duration
 	// isInterrupted is set if there has been such an interval, with or without a change, or a restart.
@@ -203,6 +204,7 @@ func (l *lister) pollDirectory() error {
 			l.changeFoundAt = now
 		}
 	}
+	l.laneTime = current.StoreTime
 	if current.IsTimeUnknown {
 		current.StoreTime = cmp.Or(l.StoreTime, current.StoreTime)
 	} else if !l.changeFoundAt.IsZero() { // A machine without a hardware clock resumes at the time of its shutdown.

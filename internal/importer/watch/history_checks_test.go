@@ -96,6 +96,7 @@ func (h *history) checkReceipts() error {
 func runHistory(f *fixture, seed uint64, profile string) {
 	h := &history{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), hasFaults: profile == "faults"}
 	h.format = []string{"csv", "jsonl", "poslog"}[seed%3]
+	h.sharesNumbers = seed%9 == 0
 	if profile == "encodings" {
 		h.format, h.csvEncoding = "csv", []string{"utf-8", "utf-16le", "utf-16be"}[seed%3]
 		h.writeMapping("")

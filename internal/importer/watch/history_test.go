@@ -55,6 +55,8 @@ type history struct {
 	format, prolog string
 	// hasFaults allows the steps after which the watcher may need a gap.
 	hasFaults bool
+	// sharesNumbers lets two lanes use one receipt number, which only the default receipt_scope allows.
+	sharesNumbers bool
 	// csvEncoding, unless it is empty, is that of a CSV till that may also omit its header after a truncation.
 	csvEncoding string
 	receipts    []historyReceipt
@@ -206,25 +208,6 @@ func (h *history) moveOpenFileAway() {
 	h.sleep(2 * pollInterval)
 }
 
-// exportUnderAnotherLane writes two exports, of which the second repeats receipts of the first.
-func (h *history) exportUnderAnotherLane() {
-	if h.format == "csv" {
-		rows := h.sellReceipt(5) + h.sellReceipt(5) + h.sellReceipt(5)
-		h.writeText(h.createName(), header+rows+h.sellReceipt(5))
-		h.sleep(2 * pollInterval)
-		h.writeText(h.createName(), strings.ReplaceAll(header+rows, "\n5,", "\nPOS5,"))
-	}
-}
-
-// formatOldExport returns the receipts from firstNumber on of an export that precedes the correction window.
-func (h *history) formatOldExport(firstNumber int) string {
-	text := h.prolog
-	for number := firstNumber; number <= 3; number++ {
-		text += historyReceipt{6, 1000 + number, saleTime.AddDate(0, 0, -number), 1, 100}.formatRecords(h.format)[0]
-	}
-	return h.encodeText(h.csvEncoding, text)
-}
-
 func (h *history) writeMalformedRefund() {
 	text := map[string]string{
 		"jsonl": `{"id":"0","type":"return","orig` + "\n", "poslog": "<Transaction>&<TransactionLink/></Transaction>",
@@ -273,7 +256,7 @@ func (h *history) startRelay() {
 
 func (h *history) editMapping() {
 	edits := []string{"", "categories: {Oats: bread}\n", "categories: {milk: bread}\n"}
-	if h.hasFaults {
+	if h.hasFaults && !h.sharesNumbers {
 		edits = append(edits, "receipt_scope: day\n", "receipt_scope: store\n", "receipt_scope: time\n")
 	}
 	h.stopRelay(false)
@@ -307,6 +290,23 @@ func (h *history) runStep() {
 				h.isObserved = false
 			}
 		}},
+		{"replace and truncate", 1, func() {
+			if h.isObserved && h.csvEncoding != "" {
+				h.endReceipts()
+				h.writeText(h.createName(), h.readText("journal"))
+				h.writeText(".temporary", h.readText("journal"))
+				h.moveFile(".temporary", h.getPath("journal"))
+				h.restartJournal("")
+			}
+		}},
+		{"restart offline", 1, func() {
+			h.sleep(3 * rotationDelay)
+			h.stopRelay(false)
+			h.isClockUnchecked.Store(true)
+			h.startRelay()
+			h.sleep(pollInterval)
+		}},
+		{"clock confirmed", 1, h.correctClock},
 		{"edit mapping", 1, func() {
 			if !h.hasFaults {
 				h.sleep(3 * rotationDelay) // A restart makes a gap of a file that has left, and is not finished.

@@ -194,3 +194,14 @@ func TestChangedStoreValueInAJournalOfTheWholeChainIsNoticed(t *testing.T) {
 		f.requireSaved(2*idleTimeout, "", false)
 	})
 }
+
+func TestOwnReceiptsBeforeAnUnlistedStoreValueAreSaved(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		storeMapping := f.startWithStoreColumn()
+		f.appendText("export", "Store,"+header+formatStoreRow("Main", 1, 1)+formatStoreRow("Main", 2, 2)+
+			formatStoreRow("North", 3, 3))
+		f.requireSaved(2*idleTimeout, "1:100 2:100", false)
+		f.restartWithMapping(storeMapping + ", North: north}\n")
+		f.requireSaved(2*idleTimeout, "", true)
+	})
+}

@@ -12,18 +12,20 @@ func (w *Watcher) applyListing(current listing) {
 	}
 	lastSeenAt, latestWrittenAt := w.state.SystemTime, time.Time{}
 	w.previousListingTime, w.state.observation, w.listedAt = w.state.StoreTime, current.observation, current.listedAt
-	w.markers = markerIndex{}
+	w.markers, w.latestTime = markerIndex{}, period{}.include(current.StoreTime, current.laneTime).Last
 	for _, lost := range w.losses {
 		w.markers.addMarkers(lost.markers, lost.owner)
 	}
-	hasOtherNames, isNameInUse, wasNameInUse := false, map[string]bool{}, map[string]bool{}
+	hasOtherNames, isNameInUse, predecessors := false, map[string]bool{}, map[string]*watchedFile{}
 	for _, file := range w.files {
-		wasNameInUse[file.Status.Name] = true
+		if other := predecessors[file.Status.Name]; other == nil || file.ListedAt.After(other.ListedAt) {
+			predecessors[file.Status.Name] = file
+		}
 	}
 	for id, listed := range current.files {
 		isNameInUse[listed.Name] = isNameInUse[listed.Name] || listed.isPresent
 		if w.files[id] == nil {
-			w.addFile(id, listed, !wasNameInUse[listed.Name])
+			w.addFile(id, listed, predecessors[listed.Name])
 		}
 		file := w.files[id]
 		hasOtherNames = hasOtherNames || file.Status.Name != listed.Name ||
@@ -75,16 +77,20 @@ func (w *Watcher) endUnknownTime(now time.Time) {
 		extendPeriod(&w.losses[index].period)
 	}
 	for _, file := range w.files {
-		file.isChanged = extendPeriod(&file.Unread) || file.isChanged
-		file.isChanged = extendPeriod(&file.Suspected) || file.isChanged
+		for _, open := range [...]*period{&file.Unread, &file.Pending, &file.Unreadable, &file.Suspected} {
+			file.isChanged = extendPeriod(open) || file.isChanged
+		}
 	}
 	w.state.StoreTime = period{}.include(assumed, now).First
 }
 
-func (w *Watcher) addFile(id fileID, listed listedFile, hasNewName bool) {
+// addFile needs the last file that had the name of listed, or nil.
+func (w *Watcher) addFile(id fileID, listed listedFile, predecessor *watchedFile) {
 	file := &watchedFile{id: id, listed: listed, isNew: true, isChanged: true}
 	file.listed.isPresent = true
-	if hasNewName && !w.previousListingTime.IsZero() {
+	if predecessor != nil { // The file can have been truncated before a read has found its header.
+		file.Position = predecessor.Position.Truncate()
+	} else if !w.previousListingTime.IsZero() {
 		file.namedAt = w.listedAt
 	}
 	if !w.previousListingTime.IsZero() {

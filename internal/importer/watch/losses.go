@@ -263,6 +263,8 @@ func (w *Watcher) settleLosses() error {
 		case age < rotationDelay || age < copyDelay && time.Since(idleSince) < rotationDelay,
 			age < dayEndMargin && isReading:
 			waiting = append(waiting, lost)
+		case w.state.IsTimeUnknown:
+			waiting = append(waiting, loss{period: lost.period, reason: lost.reason})
 		default:
 			gaps[w.roundToDays(lost.period)] = lost.reason
 		}
@@ -316,9 +318,17 @@ func (w *Watcher) mayHaveLinks() bool {
 	return w.state.HasLinkedFormat || len(w.settings.Mapping.Columns) == 0 || w.settings.Mapping.HasLinkColumn()
 }
 
+// deferGap reports whether the time is unknown. p can then lack its true days, so it waits as a loss.
+func (w *Watcher) deferGap(p period, reason string) bool {
+	if w.state.IsTimeUnknown && !p.isEmpty() {
+		w.losses = append(w.losses, loss{period: p, reason: reason})
+	}
+	return w.state.IsTimeUnknown
+}
+
 // reportGap follows the loss of unread content of p.
 func (w *Watcher) reportGap(p period, reason string) error {
-	if p.isEmpty() {
+	if p.isEmpty() || w.deferGap(p, reason) {
 		return nil
 	}
 	// Each gap has its own id, since control totals can have ended an earlier one of that day.

@@ -51,6 +51,10 @@ func (w *Watcher) withHandle(file *watchedFile, use func(*os.File) error) error 
 // only the errors of saving. Those of the content go to file.problem.
 func (w *Watcher) advanceFile(ctx context.Context, file *watchedFile) error {
 	w.applyMapping(file)
+	if file.HasUncheckedOmission && !w.state.IsTimeUnknown && file.Unread.isEmpty() {
+		w.rewindFile(file)
+		file.HasUncheckedOmission, file.isChanged = false, true
+	}
 	if file.IsFinished && file.HasReadError && file.readRevision != w.Options.Catalog.Revision {
 		file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
 	}
@@ -98,12 +102,18 @@ func (w *Watcher) applyMapping(file *watchedFile) {
 		return
 	}
 	if file.Mapping != 0 && (!file.IsFinished || file.HasGap) {
-		if file.Scheme == 0 || file.Scheme == w.scheme {
-			file.Position = file.Position.Rewind()
-		}
-		file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
+		w.rewindFile(file)
 	}
 	file.Mapping, file.isChanged = w.mappingHash, true
+}
+
+// rewindFile makes the next read start at the first byte of file, unless its receipts would get other ids.
+func (w *Watcher) rewindFile(file *watchedFile) {
+	if file.Scheme == 0 || file.Scheme == w.scheme {
+		w.addFormerContent(file.fileRecord) // A copy and a truncation can precede that read, and both need the header.
+		file.Position = file.Position.Truncate()
+	}
+	file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
 }
 
 // readState says which receipts of a file have ended. openSince is that of importer.JournalRequest.
@@ -130,7 +140,7 @@ func (w *Watcher) getReadState(file *watchedFile) readState {
 		}
 		// The days before this one close within dayEndMargin.
 		calendar, delay := w.Options.Catalog.Stores[0].Calendar, w.Options.Catalog.GetLateWindow()-dayEndMargin
-		day, _ := calendar.GetSlot(w.state.StoreTime.Add(-max(delay, dayEndMargin)))
+		day, _ := calendar.GetSlot(w.latestTime.Add(-max(delay, dayEndMargin)))
 		if start, _ := calendar.GetDayBounds(day); start.After(openSince) {
 			openSince = start
 		}
@@ -155,7 +165,7 @@ func (w *Watcher) readJournal(
 	err = w.withHandle(file, func(handle *os.File) error {
 		input := io.NewSectionReader(handle, 0, size)
 		journal, err = importer.ReadJournal(ctx, input, importer.JournalRequest{
-			Options: w.Options, Path: file.Status.Name, Position: file.Position, Now: w.state.StoreTime,
+			Options: w.Options, Path: file.Status.Name, Position: file.Position, Now: w.latestTime,
 			State: state.JournalState, OpenSince: state.openSince, StepBytes: w.stepBytes, IsLegacy: isLegacy,
 		})
 		if info, statError := handle.Stat(); statError == nil && info.Size() < size {
@@ -170,7 +180,10 @@ func (w *Watcher) readJournal(
 func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readState) error {
 	journal, err := w.readJournal(ctx, file, state)
 	if errors.Is(err, importer.ErrJournalReplaced) {
-		file.Unread = file.Unread.include(w.previousListingTime, w.sink.GetTime()) // It can follow the listing.
+		file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
+		if !w.state.IsTimeUnknown {
+			file.Unread = file.Unread.include(w.sink.GetTime()) // It can follow the listing.
+		}
 		w.loseContent(file, file.readStatus, true)
 		state = readState{JournalState: importer.JournalGrowing}
 		journal, err = w.readJournal(ctx, file, state)
@@ -186,14 +199,18 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 		return nil
 	}
 	before := file.fileRecord
+	var omitted []importer.JournalReceipt
+	if err == nil {
+		omitted = w.omitHistory(file, &journal)
+		if err := w.saveReceipts(file, journal.Receipts, file.LegacySize > 0); err != nil {
+			return err
+		}
+	}
+	err = cmp.Or(err, journal.StoreChange)
 	file.HasReadError = err != nil
 	if err != nil {
 		w.noteUnreadable(file, err)
 	} else {
-		omitted := w.omitHistory(file, &journal)
-		if err := w.saveReceipts(file, journal.Receipts, file.LegacySize > 0); err != nil {
-			return err
-		}
 		w.noteProgress(file, journal, omitted)
 	}
 	file.readRevision, file.readState, file.isInterrupted = w.Options.Catalog.Revision, state, false
@@ -228,7 +245,9 @@ func (w *Watcher) omitHistory(file *watchedFile, journal *importer.Journal) (omi
 	}
 	journal.Receipts = slices.DeleteFunc(journal.Receipts, func(r importer.JournalReceipt) bool {
 		isOmitted := (file.InitialEnd < 0 || r.Offset < file.InitialEnd) && isTooOld(r)
-		if isOmitted { // A later export can repeat it at another offset.
+		if isOmitted && w.state.IsTimeUnknown {
+			omitted, file.HasUncheckedOmission, file.isChanged = append(omitted, r), true, true
+		} else if isOmitted { // A later export can repeat it at another offset.
 			entry := w.buildFingerprint(&r)
 			entry.IsSaved = true
 			w.fingerprints.putEntry(entry)
@@ -281,7 +300,7 @@ func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal, omit
 			continue
 		}
 		instant := r.Time
-		if lead := instant.Sub(w.state.StoreTime); lead > receipt.MaxFutureTime ||
+		if lead := instant.Sub(w.latestTime); lead > receipt.MaxFutureTime ||
 			r.RejectionCode != "" && -lead > mapping.DaysPerYear*24*time.Hour {
 			instant = w.state.StoreTime // The till's clock is wrong.
 		}

@@ -128,19 +128,20 @@ func (w *Watcher) findRoundedCopy(r *importer.JournalReceipt, current fingerprin
 	return nil
 }
 
-// findDated returns the saved receipt with id, or nil if there is none or id has no date.
-func (w *Watcher) findDated(id string) *fingerprint {
+// findDated returns the saved receipt with id, or nil if there is none or id has no date. After a lane has taken
+// the name of another, id has two, and the result is that of mixedScheme.
+func (w *Watcher) findDated(id string) (found *fingerprint) {
 	key, idHash := receipt.ParseID(id), w.hashSecret([]byte(id))
 	day, hasDay := key.GetDay()
 	if !hasDay {
 		return nil
 	}
 	for _, saved := range w.fingerprints.listByNumber(w.hashSecret([]byte(key.Number)), day.Time()) {
-		if saved.ID == idHash {
-			return &saved
+		if saved.ID == idHash && (found == nil || saved.Scheme == mixedScheme) {
+			found = &saved
 		}
 	}
-	return nil
+	return found
 }
 
 // listUnvoidedHalves returns both halves of each receipt whose rows may cross midnight, and of which r voids only one.
@@ -218,11 +219,11 @@ func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, cur
 	}
 	r.Lines = r.MarkLines()
 	for _, original := range w.listRenamedOriginals(&r) {
-		r.Lines = append(r.Lines, importer.EncodeGapLine(r.ID, "", original.getTime()))
+		r.Lines = append(r.Lines, importer.EncodeRefundGapLine(r.ID, original.getTime()))
 		problem = "it may void or return a receipt that is saved under another id"
 	}
 	for _, half := range w.listUnvoidedHalves(&r) {
-		r.Lines = append(r.Lines, importer.EncodeGapLine(r.ID, "", half.getTime()))
+		r.Lines = append(r.Lines, importer.EncodeRefundGapLine(r.ID, half.getTime()))
 		problem = "it may void only one half of a receipt whose rows cross midnight"
 	}
 	return r.Lines, current, problem
@@ -236,7 +237,9 @@ func (w *Watcher) encodeUnknownDays(
 	var times period
 	if r.IsUndated { // It is of some time at which the file had bytes that were not read.
 		times = file.Unreadable.join(file.Unread)
-		lines = w.encodeGaps(times, cause)
+		if !w.deferGap(times, file.Status.Name+" has a rejected record without a time") {
+			lines = w.encodeGaps(times, cause)
+		}
 	}
 	if r.RefundTimes == nil {
 		return lines
@@ -258,10 +261,13 @@ func (w *Watcher) reportMisdatedReceipts(file *watchedFile, receipts []importer.
 	}
 	first, last := times.Last.AddDate(0, 0, -w.Options.Catalog.CorrectionWindowDays), times.Last.Add(receipt.MaxFutureTime)
 	index := slices.IndexFunc(receipts, func(r importer.JournalReceipt) bool {
-		return (r.Time.Before(first) || r.Time.After(last)) && len(r.Lines) > 0 && !w.isSaved(&r) &&
+		isMisdated := r.Time.Before(first) || r.Time.After(last) && !w.state.IsTimeUnknown
+		return isMisdated && len(r.Lines) > 0 && !w.isSaved(&r) &&
 			w.markers[newReceiptMarker(&r).Key] == nil // An earlier read has had it as a pending one.
 	})
-	if days := w.roundToDays(times); index < 0 || days.First.Equal(days.Last) {
+	if days := w.roundToDays(times); index < 0 ||
+		w.deferGap(times, file.Status.Name+" has a receipt from before the correction window") ||
+		days.First.Equal(days.Last) {
 		return nil
 	}
 	w.Logger.Warn("a receipt makes the days before its arrival a gap", "file", file.Status.Name,
@@ -311,6 +317,9 @@ func (w *Watcher) saveReceipts(file *watchedFile, receipts []importer.JournalRec
 			continue
 		}
 		err := w.fingerprints.writeFiles()
+		if err == nil && w.state.IsTimeUnknown { // No later read defers the gap of a saved line again.
+			err = w.saveState(false)
+		}
 		if err == nil && !isLegacy {
 			err = w.sink.SaveLines(batch)
 		}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/storesum/storesum/internal/gateway/pos"
 )
 
 const linkedMappingText = "shopper_id: none\ntime_zone: UTC\nwrites_equal_rows: true\ncolumns: {lane: Lane, " +
@@ -21,6 +23,14 @@ func formatLaneRows(lane string, numbers ...int) (rows string) {
 }
 
 func formatLinkedRows(rows string) string { return strings.ReplaceAll(rows, "\n", ",sale,,,\n") }
+
+// requireRefundGapLine requires the last line to be a malformed void, whose gap no control totals end.
+func (f *fixture) requireRefundGapLine() {
+	f.Helper()
+	if transaction, err := pos.Parse(f.lines[len(f.lines)-1]); err == nil || transaction.Type != pos.Void {
+		f.Errorf("the last line is %s, expected a malformed void", f.lines[len(f.lines)-1])
+	}
+}
 
 func TestExportWithARenamedLaneSavesNoReceiptAgain(t *testing.T) {
 	for _, numbers := range [][2][]int{{{1}, {1}}, {{1, 2, 3}, {1, 2, 3}}, {{1, 2}, {1, 2, 3, 4, 5, 6, 7}}} {
@@ -72,6 +82,7 @@ func TestReturnOfAReceiptOfARenamedLaneIsAGap(t *testing.T) {
 		if !slices.Contains(f.saved, "POS01-20260115-1:100") {
 			t.Errorf("saved %q, expected the return", f.saved)
 		}
+		f.requireRefundGapLine()
 	})
 }
 
@@ -105,6 +116,9 @@ func TestLaneWithTheFormerNameOfAnotherSavesNoReceiptAgain(t *testing.T) {
 			f.saved = nil
 			f.writeText("second", formatExport(lanes))
 			f.requireSaved(2*idleTimeout, "gap", true)
+			f.appendText("second", "2,9,2026-01-13 15:50:07,milk,1,1.00,void,1,2,2026-01-13\n")
+			f.requireGaps(2*idleTimeout, 0)
+			f.requireRefundGapLine()
 		})
 	}
 }

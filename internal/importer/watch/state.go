@@ -91,6 +91,8 @@ type fileRecord struct {
 	// InitialHash is that of this text.
 	InitialEnd  int64  `json:"initial_end,omitzero"`
 	InitialHash uint64 `json:"initial_hash,omitzero"`
+	// HasUncheckedOmission is set if an unchecked clock has made receipts of that text too old, until it is read again.
+	HasUncheckedOmission bool `json:"has_unchecked_omission,omitzero"`
 	// IsFinished is set if each byte is saved or a gap, and IsRotated from a rename or a removal until then.
 	IsFinished bool `json:"is_finished,omitzero"`
 	IsRotated  bool `json:"is_rotated,omitzero"`

@@ -8,7 +8,7 @@ import (
 
 // The file equals that of a store that is renumbered. A relay's catalog has no other store.
 func TestExportOfTwoStoresThatTradeInTurnIsRecorded(t *testing.T) {
-	if knownbug.ExpectFailure(t, `saved "" and claimed`) {
+	if knownbug.ExpectFailure(t, `saved "1:100" and claimed`) {
 		return
 	}
 	runFixture(t, func(f *fixture) {

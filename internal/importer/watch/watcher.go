@@ -27,11 +27,15 @@ import (
 	"github.com/storesum/storesum/internal/lane"
 )
 
+// clockCheckTimeout is how long the first read waits for a gateway that has sent its catalog to confirm the clock.
+const clockCheckTimeout = pollInterval * 3 / 4
+
 // Sink is the relay.
 type Sink interface {
 	// GetTime returns the store's time.
 	GetTime() time.Time
-	// IsClockChecked reports whether a gateway has confirmed that time. Until then it can be wrong by years.
+	// IsClockChecked reports whether a gateway has confirmed that time. Until then it can be wrong by years, so
+	// receipts are saved, but no gap is dated by it.
 	IsClockChecked() bool
 	// SaveLines returns once lines and the staged annotations are durable.
 	SaveLines(lines [][]byte) error
@@ -87,6 +91,8 @@ type Watcher struct {
 	missingFoundAt time.Time
 	// hadOtherNames is set if a listing of an unknown time has had other names. A later one shows the downtime.
 	hadOtherNames bool
+	// latestTime is the later of StoreTime and an unchecked clock.
+	latestTime, clockCheckDeadline time.Time
 	// savedListingAt is when the last listing was made whose processing met no error.
 	savedListingAt time.Time
 	status         atomic.Pointer[status]
@@ -139,7 +145,10 @@ func (w *Watcher) Run(ctx context.Context) error {
 			hasMore, err = w.processListing(ctx, current)
 			problem = cmp.Or(problem, err)
 			if problem == nil {
-				through, w.savedListingAt = current.StoreTime, current.listedAt
+				w.savedListingAt = current.listedAt
+			}
+			if problem == nil || through.After(current.laneTime) { // An unchecked clock can have been fast.
+				through = current.laneTime
 			}
 		}
 		problem = w.publishStatus(through, problem)
@@ -167,8 +176,8 @@ func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore 
 	if err != nil {
 		return false, err
 	}
-	if current.IsTimeUnknown {
-		return false, errors.New("no gateway has confirmed the relay's clock")
+	if current.IsTimeUnknown && w.waitForClockCheck() {
+		return false, errors.New("the listing precedes the check of the relay's clock")
 	}
 	w.Options.Catalog = catalog
 	w.settings, err = mapping.NewSettings(catalog, w.Options.Mapping)
@@ -181,12 +190,22 @@ func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore 
 		err = w.settleLosses()
 	}
 	err = cmp.Or(err, w.saveState(false))
-	if today := cell.GetDay(w.state.StoreTime.UTC()); err == nil && today != w.prunedDay {
+	if today := cell.GetDay(w.state.StoreTime.UTC()); err == nil && today != w.prunedDay && !w.state.IsTimeUnknown {
 		// This is the default retention of the outbox.
 		w.prunedDay, err = today, w.fingerprints.deleteBefore(today-cell.Day(3*catalog.CorrectionWindowDays+8),
 			w.state.StoreTime)
 	}
 	return hasMore && err == nil, err
+}
+
+// waitForClockCheck reports whether the clock is checked by now, so that the next listing has a known time. It waits
+// only within clockCheckTimeout of its first call.
+func (w *Watcher) waitForClockCheck() bool {
+	w.clockCheckDeadline = cmp.Or(w.clockCheckDeadline, time.Now().Add(clockCheckTimeout))
+	for !w.sink.IsClockChecked() && time.Now().Before(w.clockCheckDeadline) {
+		time.Sleep(clockCheckTimeout / 10)
+	}
+	return w.sink.IsClockChecked()
 }
 
 // listInOrder puts a rotated file before its successor, so that a sale precedes its void, and an original its copy.

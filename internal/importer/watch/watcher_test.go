@@ -141,7 +141,7 @@ func (f *fixture) SaveLines(lines [][]byte) error {
 	for _, line := range lines {
 		description, cents := "gap", int64(0)
 		transaction, _ := pos.Parse(line) // An invalid one has no item.
-		if strings.HasSuffix(transaction.ID, importer.RefundableSuffix) {
+		if strings.HasSuffix(transaction.ID, importer.RefundableSuffix) && transaction.Type == pos.Void {
 			f.refundGapTimes = append(f.refundGapTimes, transaction.Time)
 			continue
 		}

@@ -1,0 +1,51 @@
+package watch
+
+// These are the exports of the random histories.
+
+import (
+	"strings"
+	"time"
+)
+
+// exportUnderAnotherLane writes two exports, of which the second repeats the last receipts of the first. Lane 5 is
+// renamed in it, or takes the name of lane 8, which has used the same numbers.
+func (h *history) exportUnderAnotherLane() {
+	if h.format != "csv" {
+		return
+	}
+	sellReceipts := func(lane, count int) (rows string) {
+		for range count {
+			rows += h.sellReceipt(lane)
+		}
+		return rows
+	}
+	earlierRows, extraCount := "", 8*h.random.IntN(2)
+	if extraCount > 0 {
+		earlierRows = sellReceipts(5, extraCount)
+		h.clockLead.Add(int64(2 * time.Minute))
+	}
+	rows, newName := sellReceipts(5, 3), "POS5"
+	if h.sharesNumbers && h.random.IntN(2) == 0 {
+		newName = "8"
+		h.clockLead.Add(int64(2 * time.Minute))
+		for _, sold := range h.receipts[len(h.receipts)-3:] {
+			h.clockLead.Add(int64(time.Second))
+			sold.lane, sold.time = 8, h.getTrueTime()
+			h.receipts, rows = append(h.receipts, sold), rows+sold.formatRecords(h.format)[0]
+		}
+	}
+	h.writeText(h.createName(), header+earlierRows+rows+h.sellReceipt(5)+h.sellReceipt(8)) // These end the repeated ones.
+	h.sleep(2 * pollInterval)
+	h.clockLead.Add(int64(2 * time.Minute))
+	rows += sellReceipts(5, extraCount)
+	h.writeText(h.createName(), strings.NewReplacer("\n5,", "\n"+newName+",", "\n8,", "\n9,").Replace(header+rows))
+}
+
+// formatOldExport returns the receipts from firstNumber on of an export that precedes the correction window.
+func (h *history) formatOldExport(firstNumber int) string {
+	text := h.prolog
+	for number := firstNumber; number <= 3; number++ {
+		text += historyReceipt{6, 1000 + number, saleTime.AddDate(0, 0, -number), 1, 100}.formatRecords(h.format)[0]
+	}
+	return h.encodeText(h.csvEncoding, text)
+}
