@@ -117,6 +117,24 @@ func TestRangeIsNotCompleteDuringTheAllowance(t *testing.T) {
 	f.assertCoverage(buildJanuaryQuery(6, 6, "S1"), "complete exact")
 }
 
+func TestRangeEndsWithoutTheZoneOfAStoreOutsideItsDates(t *testing.T) {
+	for _, testCase := range []struct{ opened, closed, expected string }{
+		{"", "2027-01-05", "complete exact"}, {"2027-01-07", "", "complete exact"},
+		{"", "2027-01-06", "partial open"}, {"2027-01-06", "", "partial open"},
+	} {
+		// 6 January ends at 06:00 UTC in Chicago, and at 10:00 in Honolulu.
+		editWesternStore := func(file *chainfile.File) {
+			store := &file.Stores[0]
+			store.TimeZone, store.Opened, store.Closed = "Pacific/Honolulu", testCase.opened, testCase.closed
+		}
+		f := newCoverageFixture(t, editWesternStore, "07 07:20", "07 07:00", "07 07:00", "07 07:00", "07 07:00", "07 07:00")
+		if coverage := f.assertCoverage(buildJanuaryQuery(3, 6), testCase.expected).Coverage; coverage.HasEnded {
+			assertEqual(t, coverage.Through, parseJanuaryTime(t, "07 06:00"))
+		}
+		f.assertCoverage(buildJanuaryQuery(8, 8, "S0"), "partial open")
+	}
+}
+
 func TestMedianStoreOverridesASlowAggregatorClock(t *testing.T) {
 	f := newCoverageFixture(t, nil, "03 00:00", "07 15:00", "07 20:00", "07 20:00", "07 21:00")
 	result := f.assertCoverage(buildJanuaryQuery(7, 7, "S0"), "partial open behind=[S0]")

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -147,9 +148,10 @@ func (b *coverageBuilder) coverScope() (status string, coverage model.Coverage) 
 	if b.hasCurrentStore && (b.firstUnreleased > through || b.firstUnreleased <= through-cell.SecondsPerHour) {
 		through = min(b.firstUnreleased, b.now.GetLatest())
 	}
+	rangeEnd := b.findRangeEnd()
 	coverage = model.Coverage{
-		Through:                 time.Unix(min(through, b.lastRangeEnd), 0).UTC(),
-		HasEnded:                b.firstUnreleased == never && b.lastRangeEnd <= b.now.GetLatest(),
+		Through:                 time.Unix(min(through, rangeEnd), 0).UTC(),
+		HasEnded:                b.firstUnreleased == never && rangeEnd <= b.now.GetLatest(),
 		PendingReturnStoreCount: b.pendingReturnCount,
 	}
 	if b.scope.First < b.firstRecordedDay && b.firstRecordedDay < noRecordedDay {
@@ -175,6 +177,18 @@ func (b *coverageBuilder) computeZones(calendars []*layout.Calendar) {
 		b.zones[c.Index] = zoneTimes{ranges, overdueEnd.Unix()}
 		b.lastRangeEnd, b.lastOverdueEnd = max(b.lastRangeEnd, ranges[0].End), max(b.lastOverdueEnd, overdueEnd.Unix())
 	}
+}
+
+// findRangeEnd is lastRangeEnd without the zones in which no selected store can trade on the range's last day, unless
+// that leaves none. findProgress still awaits the earlier days of their stores.
+func (b *coverageBuilder) findRangeEnd() int64 {
+	selection, end := b.scope.Selection, int64(0)
+	for index, c := range selection.Calendars {
+		if selection.TradingDays[index].Contains(b.scope.Last) {
+			end = max(end, b.zones[c.Index].ranges[0].End)
+		}
+	}
+	return cmp.Or(end, b.lastRangeEnd)
 }
 
 func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status *Status) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -20,8 +21,9 @@ type Selection struct {
 	GroupStores []chain.StoreCode
 	// GroupRanks holds the rank of each of them in Layout.Stores.
 	GroupRanks []uint32
-	// Calendars lists the distinct calendars of the stores.
-	Calendars []*Calendar
+	// Calendars lists the distinct calendars of the stores, and TradingDays bounds the dates of each one's stores.
+	Calendars   []*Calendar
+	TradingDays []cell.DayRange
 
 	shardsByCode []*ShardSelection
 }
@@ -160,8 +162,12 @@ func (l *Layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *S
 			shards[shard].Members = make([]StoreMember, 0, memberCounts[shard])
 		}
 		shards[shard].Members = append(shards[shard].Members, member)
-		if !slices.Contains(result.Calendars, entry.Calendar) {
+		if index := slices.Index(result.Calendars, entry.Calendar); index >= 0 {
+			days := &result.TradingDays[index]
+			days.First, days.Last = min(days.First, entry.Opened), max(days.Last, entry.Closed)
+		} else {
 			result.Calendars = append(result.Calendars, entry.Calendar)
+			result.TradingDays = append(result.TradingDays, cell.DayRange{First: entry.Opened, Last: entry.Closed})
 		}
 	}
 	result.shardsByCode = slices.Clone(shards)
