@@ -208,7 +208,7 @@ func (m *storeModel) checkDayTotals(source *answer, state *storeState) {
 		if state.isPostedLate(day) {
 			continue
 		}
-		if state.isWithholding(day) || source.listsGap(m.store.ID, day) {
+		if state.isWithholding(day) || source.listsGap(m.store.ID, day) || m.awaitsFirstDelivery(source, state, day) {
 			bounds = m.computeBounds(source, state, day, true)
 		} else {
 			comparedCount++
@@ -219,6 +219,13 @@ func (m *storeModel) checkDayTotals(source *answer, state *storeState) {
 	if source.IsExact {
 		m.checkBounds(source, "the exact range", rangeBounds)
 	}
+}
+
+// awaitsFirstDelivery reports whether day is the open day of a paired store whose gateways have recorded nothing, in a
+// partial answer. Only the relays have its sales, and the day becomes a gap before the recording when it ends.
+func (m *storeModel) awaitsFirstDelivery(source *answer, state *storeState, day int) bool {
+	openDay, _ := m.store.getDayHour(state.getReleasedThrough())
+	return m.store.isPaired() && state.summary.GetRecordingSince() == 0 && day == openDay && !source.isComplete()
 }
 
 func (m *storeModel) checkBounds(source *answer, days any, bounds dayBounds) {

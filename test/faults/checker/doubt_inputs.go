@@ -27,6 +27,8 @@ const (
 	importBasketCount = 24
 	// maxOperatorDayCount is well under the correction window, for which a takeover postpones the deletion of raw data.
 	maxOperatorDayCount = 10
+	// outboxReplayDays is how far back the outboxes supply a gateway after a takeover.
+	outboxReplayDays = 3*correctionWindowDays + 6
 	// maxRelayClockError is under the 24 hours by which a sale may be ahead.
 	maxRelayClockError = 12 * time.Hour
 )
@@ -38,6 +40,9 @@ type doubtSource struct {
 	workload
 	lineInputCount int
 	reusableSales  []transaction
+	// reusedIDDays has the days of the two sales of each reused id, and conflictDays those that a replay has rejected.
+	reusedIDDays map[string][]int
+	conflictDays []int
 	// wrongClockMachine, unless nil, has a relay whose clock is off by relayClockError.
 	wrongClockMachine *localcluster.Machine
 	relayClockError   time.Duration
@@ -115,6 +120,13 @@ func (t *till) addConfirmedBatch(sent []transaction) {
 	t.applyConfirmedBatch(next)
 }
 
+// canDateInput reports whether a line of kind, or else each relay's clock, shows that it is of day. A relay with a
+// manual clock has no monotonic one, from which it would take the time while no gateway replies.
+func (t *till) canDateInput(kind string, day int) bool {
+	relayDay, _ := t.store.getDayHour(t.gateway.clock.Add(t.doubtSource.relayClockError))
+	return kind != inputFutureLine && kind != inputOldLine || t.doubtSource.wrongClockMachine == nil || relayDay >= day
+}
+
 // sendLineInput sends a sale, whose id may be that of an old one. On about every fifth day, a bad line follows it.
 // They share a request, since requests to different relays have no order.
 func (t *till) sendLineInput(ctx context.Context, step int) error {
@@ -125,12 +137,15 @@ func (t *till) sendLineInput(ctx context.Context, step int) error {
 	}
 	sales := source.generateSales(step, 2)
 	kind, counted, bad := "", sales[:1], sales[1]
-	if source.random.IntN(4) == 0 && t.findDoubt(day) == nil {
-		kind = lineInputs[source.lineInputCount%len(lineInputs)]
+	next := lineInputs[source.lineInputCount%len(lineInputs)]
+	if source.random.IntN(4) == 0 && t.findDoubt(day) == nil && t.canDateInput(next, day) {
+		kind = next
 		source.lineInputCount++
 	}
 	reusableBefore := t.store.getTime(day-correctionWindowDays-2, 0, 0)
 	if kind == "" && len(source.reusableSales) > 0 && source.reusableSales[0].Time.Before(reusableBefore) {
+		firstOwnerDay, _ := t.store.getDayHour(source.reusableSales[0].Time)
+		source.reusedIDDays[source.reusableSales[0].ID] = []int{firstOwnerDay, day}
 		counted[0].ID, source.reusableSales = source.reusableSales[0].ID, source.reusableSales[1:]
 		t.session.report.addEvents("input_"+inputReusedID, 1)
 	} else if kind == "" {
@@ -153,7 +168,9 @@ func (t *till) sendLineInput(ctx context.Context, step int) error {
 		t.session.report.addEvents("input_"+kind, 1)
 	} else if kind != "" {
 		body = append(body, badLine...)
-		t.addDoubt(&doubt{Kind: kind, Day: day, RequiredThrough: t.store.getTime(day, hour+1, 0), rejectedID: bad.ID})
+		added := &doubt{Kind: kind, Day: day, RequiredThrough: t.store.getTime(day, hour+1, 0), rejectedID: bad.ID}
+		added.statedDay, _ = t.store.getDayHour(bad.Time)
+		t.addDoubt(added)
 	}
 	t.addConfirmedBatch(counted)
 	index := source.random.IntN(len(t.pair.Machines))

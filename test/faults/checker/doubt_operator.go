@@ -72,7 +72,8 @@ func (t *till) sendWrongTotals(ctx context.Context, day int) error {
 	for name := range fields {
 		fields[name] += 1000 // More than the voids of a day, which the tills may count in two ways.
 	}
-	return t.closeDay(ctx, day, fields)
+	_, err := t.closeDay(ctx, day, fields)
+	return err
 }
 
 // sendImport sends the requests of storesum import, without its control totals.
@@ -81,14 +82,12 @@ func (t *till) sendImport(ctx context.Context, source *doubt) error {
 	if err := t.requestVersion(ctx, t.gateway, http.MethodPost, "/v1/days/unverified", mark); err != nil {
 		return err
 	}
-	var reply struct{ Rejected []rejection }
-	body := encodeTransactions(source.imported)
-	_, err := t.gateway.retryRequest(ctx, http.MethodPost, "/v1/transactions?history=true", body, &reply)
+	rejected, err := t.postHistory(ctx, source.imported)
 	// A repeated import can follow the deletion of the day's raw data.
-	if slices.ContainsFunc(reply.Rejected, func(entry rejection) bool {
+	if slices.ContainsFunc(rejected, func(entry rejection) bool {
 		return source.RequiredVersion == 0 || entry.Code != "too_old"
 	}) {
-		t.addViolation(checkExactlyOnce, "rejected %+v of the import into %s", reply.Rejected, date(source.Day))
+		t.addViolation(checkExactlyOnce, "rejected %+v of the import into %s", rejected, date(source.Day))
 	}
 	return err
 }
@@ -126,8 +125,7 @@ func (t *till) resolveDoubts(ctx context.Context, today, lastDay int) error {
 	}
 	return t.runAtActiveGateway(ctx, func(ctx context.Context) (err error) {
 		for _, day := range clearedDays {
-			path := fmt.Sprintf("/v1/gaps?from=%s&to=%[1]s", date(day))
-			err = errors.Join(err, t.requestVersion(ctx, t.gateway, http.MethodDelete, path, nil))
+			err = errors.Join(err, t.clearDay(ctx, day))
 		}
 		if rejectedIDs != nil {
 			body, _ := json.Marshal(map[string][]string{"ids": rejectedIDs}) // The type always encodes.
@@ -137,21 +135,117 @@ func (t *till) resolveDoubts(ctx context.Context, today, lastDay int) error {
 	})
 }
 
+func (t *till) clearDay(ctx context.Context, day int) error {
+	return t.requestVersion(ctx, t.gateway, http.MethodDelete, fmt.Sprintf("/v1/gaps?from=%s&to=%[1]s", date(day)), nil)
+}
+
+func (t *till) hasRejection(day int) bool {
+	return slices.Contains(t.doubtSource.conflictDays, day) || slices.ContainsFunc(t.Doubts, func(d *doubt) bool {
+		return d.rejectedID != "" && (d.Day == day || d.statedDay == day)
+	})
+}
+
+// mayLackClearedRefund reports whether day has a rejection, as has a cleared day of the correction window after it. A
+// gateway that knows only their days must assume that the later one was a refund of a sale of day.
+func (t *till) mayLackClearedRefund(day int) bool {
+	return t.hasRejection(day) && slices.ContainsFunc(t.Resolutions, func(sent resolution) bool {
+		return sent.IsClearing && day < sent.From && sent.From <= day+correctionWindowDays+1 && t.hasRejection(sent.From)
+	})
+}
+
+// clearRefundedDays follows docs/operators/clear-gap.md for the gaps of rejections that mayLackClearedRefund explains.
+func (t *till) clearRefundedDays(ctx context.Context, lastDay int) error {
+	status, err := t.gateway.fetchStatus(ctx)
+	for day := lastDay; err == nil && day >= status.findFirstListedDay(lastDay); day-- {
+		isRejected := func(listed gap) bool { return listed.Reason == reasonRejected && listed.containsDay(day) }
+		if slices.ContainsFunc(status.Gaps, isRejected) && t.mayLackClearedRefund(day) {
+			t.session.report.addEvents("cleared_days_of_possible_refunds", 1)
+			t.Resolutions = append(t.Resolutions, resolution{day, day, true, time.Now()})
+			err = t.clearDay(ctx, day)
+		}
+	}
+	return err
+}
+
 func (t *till) sendEvidence(ctx context.Context, lastDay int) error {
 	status, err := t.gateway.fetchStatus(ctx)
 	startDay := status.findFirstListedDay(lastDay)
 	t.session.faultLog.Println(t.store.ID, "has the gaps", status.Gaps, "and the unverified days", status.Unverified)
-	totals := t.computeControlTotals(startDay, lastDay)
+	totals, lastMissingDay := t.computeControlTotals(startDay, lastDay), 0
+	today, _ := t.store.getDayHour(t.gateway.clock)
 	for day := startDay; day <= lastDay && err == nil; day++ {
 		earlier := t.findDoubt(day)
 		if status.listsDay(day) && earlier != nil && earlier.imported != nil {
 			err = t.sendImport(ctx, earlier) // A new disk accepts it only until it deletes the day's raw data.
 		}
 		if status.listsDay(day) && (earlier == nil || !earlier.ResolvedAt.IsZero()) {
-			err = errors.Join(err, t.closeDay(ctx, day, totals[day]))
+			hasMismatch, closeErr := t.closeDay(ctx, day, totals[day])
+			if err = errors.Join(err, closeErr); hasMismatch && day < today-outboxReplayDays {
+				lastMissingDay = day
+			}
 		}
 	}
-	return err
+	if err != nil || lastMissingDay == 0 {
+		return err
+	}
+	return t.replayJournals(ctx, lastMissingDay)
+}
+
+// replayJournals follows docs/operators/recover-store.md for the days through lastDay, which no outbox replays. After a
+// takeover, the active gateway lacks their transactions, so their right totals differ until this replay.
+func (t *till) replayJournals(ctx context.Context, lastDay int) error {
+	t.session.faultLog.Println("replay", t.store.ID, "through", date(lastDay))
+	t.session.report.addEvents("replays_before_the_outboxes", 1)
+	sent := slices.DeleteFunc(t.listTransactionsFrom(firstDay), func(entry transaction) bool {
+		day, _ := t.store.getDayHour(entry.Time)
+		return day > lastDay
+	})
+	rejected, err := t.postHistory(ctx, sent)
+	if err == nil {
+		rejected, err = t.resubmitReusedIDs(ctx, rejected)
+	}
+	if err != nil {
+		return err
+	} else if len(rejected) > 0 {
+		t.addViolation(checkExactlyOnce, "rejected %.400s of the replay through %s", fmt.Sprint(rejected), date(lastDay))
+	}
+	return t.sendControlTotals(ctx, firstDay, lastDay)
+}
+
+// resubmitReusedIDs follows docs/integrators/rejections.md for the conflicts of the ids that the till has used twice,
+// which only a lane may deliver. It returns the rejections that remain.
+func (t *till) resubmitReusedIDs(ctx context.Context, rejected []rejection) ([]rejection, error) {
+	source := t.doubtSource
+	isReused := func(entry rejection) bool { return entry.Code == "conflict" && source.reusedIDDays[entry.ID] != nil }
+	var list struct {
+		Rejected []struct {
+			rejection
+			Sequence int64
+		}
+	}
+	_, err := t.gateway.retryRequest(ctx, http.MethodGet, "/v1/rejected", nil, &list)
+	var sequences []int64
+	for _, entry := range list.Rejected {
+		if isReused(entry.rejection) {
+			sequences = append(sequences, entry.Sequence)
+			source.conflictDays = append(source.conflictDays, source.reusedIDDays[entry.ID]...)
+		}
+	}
+	if sequences == nil {
+		return rejected, err
+	}
+	var reply struct{ Rejected []rejection }
+	request := map[string]any{"sequences": sequences, "history": true, "id_suffix": "-b"}
+	body, _ := json.Marshal(request) // The type always encodes.
+	_, err = t.gateway.retryRequest(ctx, http.MethodPost, "/v1/rejected/resubmit", body, &reply)
+	return append(slices.DeleteFunc(rejected, isReused), reply.Rejected...), err
+}
+
+func (t *till) postHistory(ctx context.Context, sent []transaction) ([]rejection, error) {
+	var reply struct{ Rejected []rejection }
+	body := encodeTransactions(sent)
+	_, err := t.gateway.retryRequest(ctx, http.MethodPost, "/v1/transactions?history=true", body, &reply)
+	return reply.Rejected, err
 }
 
 func (s *gatewayStatus) listsDay(day int) bool {
@@ -166,7 +260,8 @@ func (t *till) settleDoubts(ctx context.Context, lastDay int) error {
 		return err
 	}
 	return t.runAtActiveGateway(ctx, func(ctx context.Context) error {
-		err := errors.Join(t.sendEvidence(ctx, lastDay), t.requestVersion(ctx, t.gateway, http.MethodPost, "/v1/settle", nil))
+		err := errors.Join(t.sendEvidence(ctx, lastDay), t.clearRefundedDays(ctx, lastDay),
+			t.requestVersion(ctx, t.gateway, http.MethodPost, "/v1/settle", nil))
 		status, statusErr := t.gateway.fetchStatus(ctx)
 		if err := errors.Join(err, statusErr); err != nil {
 			return err

@@ -19,6 +19,7 @@ type doubt struct {
 
 	resolutionDay int           // The operator leaves the doubt open until this day.
 	rejectedID    string        // Empty unless a line was rejected.
+	statedDay     int           // The date of that line.
 	imported      []transaction // Empty unless Kind is inputImport.
 }
 

@@ -83,3 +83,29 @@ func TestAmountFallsOnlyByVoidsAndNegativeLines(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAClearedLaterRejectionExplainsAGapAfterRightTotals(t *testing.T) {
+	const day, lastDay = firstDay + 40, firstDay + 40 + correctionWindowDays + 1
+	for _, testCase := range []struct {
+		name                   string
+		rejectedDays           []int
+		resolvedDay            int
+		isClearing, isExpected bool
+	}{
+		{"cleared rejection", []int{day, lastDay}, lastDay, true, true},
+		{"verified rejection", []int{day, lastDay}, lastDay, false, false},
+		{"rejection after the window", []int{day, lastDay + 1}, lastDay + 1, true, false},
+		{"earlier rejection", []int{day, day - 1}, day - 1, true, false},
+		{"no rejection on the cleared day", []int{day}, lastDay, true, false},
+		{"no rejection on the day", []int{lastDay}, lastDay, true, false},
+	} {
+		source := &till{doubtSource: &doubtSource{}}
+		source.Resolutions = []resolution{{From: testCase.resolvedDay, IsClearing: testCase.isClearing}}
+		for _, rejectedDay := range testCase.rejectedDays {
+			source.Doubts = append(source.Doubts, &doubt{Day: rejectedDay, rejectedID: "id"})
+		}
+		if isExplained := source.mayLackClearedRefund(day); isExplained != testCase.isExpected {
+			t.Errorf("%s: mayLackClearedRefund returned %t, expected %t", testCase.name, isExplained, testCase.isExpected)
+		}
+	}
+}

@@ -14,6 +14,7 @@ const (
 	reasonSilence         = "no_transactions"
 	reasonSecondGateway   = "second_gateway"
 	reasonCleared         = "cleared"
+	reasonRejected        = "rejected_transactions"
 	reasonClearedSilence  = "cleared_silence"
 
 	minUsualCount        = 30

@@ -43,7 +43,7 @@ func (r *localRun) startPair(ctx context.Context) (err error) {
 		return err
 	}
 	if source.store.hasDoubts() {
-		source.doubtSource = &doubtSource{workload: source.workload}
+		source.doubtSource = &doubtSource{workload: source.workload, reusedIDDays: map[string][]int{}}
 		source.doubtSource.random, source.doubtSource.idPrefix = rand.New(rand.NewPCG(r.seed, 1<<41)), "doubt"
 	}
 	for _, kind := range []string{causeLostSales, causeLostRefunds} { // A takeover can follow any delay.

@@ -90,7 +90,7 @@ func (t *till) sendControlTotals(ctx context.Context, startDay, lastDay int) err
 	t.session.faultLog.Println("control totals", t.store.ID, date(startDay), "to", date(lastDay))
 	totals := t.computeControlTotals(startDay, lastDay)
 	for day := startDay; day <= lastDay; day++ {
-		if err := t.closeDay(ctx, day, totals[day]); err != nil {
+		if _, err := t.closeDay(ctx, day, totals[day]); err != nil {
 			return err
 		}
 		t.session.report.addEvents("control_totals", 1)
@@ -128,7 +128,7 @@ func (t *till) computeControlTotals(startDay, lastDay int) map[int]map[string]in
 	return fieldsByDay
 }
 
-func (t *till) closeDay(ctx context.Context, day int, controlTotals map[string]int64) error {
+func (t *till) closeDay(ctx context.Context, day int, controlTotals map[string]int64) (hasMismatch bool, err error) {
 	t.Resolutions = append(t.Resolutions, resolution{day, day, false, time.Now()})
 	var reply struct {
 		Version     uint64
@@ -137,13 +137,13 @@ func (t *till) closeDay(ctx context.Context, day int, controlTotals map[string]i
 	path := "/v1/days/" + formatDay(day) + "/close"
 	body, _ := json.Marshal(controlTotals) // The type always encodes.
 	if _, err := t.gateway.retryRequest(ctx, http.MethodPost, path, body, &reply); err != nil {
-		return err
+		return false, err
 	}
 	if len(reply.Differences) > 0 {
 		t.session.faultLog.Println("control total mismatch", t.store.ID, date(day), reply.Differences)
 	}
 	t.recordVersion(t.gateway, reply.Version)
-	return nil
+	return len(reply.Differences) > 0, nil
 }
 
 func (t *till) findFirstLinkedDay(day int) int {
