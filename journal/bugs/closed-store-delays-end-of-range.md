@@ -5,5 +5,6 @@
 - **Cause.** The export was right. The query took the end of its range from the calendars of all selected stores, including those that had closed before it or had yet to open.
 - **Wrong guess.** That the export had dropped a cause, since that query also counted a store with pending returns. Those make no answer partial.
 - **Fix.** A zone counts for `has_ended` and `through` only if the range's last day lies between the first `opened` and the last `closed` of its selected stores. A gateway rejects other dates. A closed store's own last day is still awaited. If no zone is left, all count, so a future range is never complete.
+- **Under a manual clock,** a removal takes its `closed` date from the operator's system clock. The tester's simulation ran two years earlier, so there the store still counts. With the same dates on both clocks, that history is `complete` after the fix and `partial` before it.
 - **Cost.** One range of days for each zone of a selection.
 - **Test.** `query.TestRangeEndsWithoutTheZoneOfAStoreOutsideItsDates`

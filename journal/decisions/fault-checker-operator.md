@@ -27,7 +27,7 @@ The first two changes add a procedure, and keep the requirement. The next two ac
 
 ## Runs
 
-Each had `--faults 150`. After the first three, three ran at a time on 9 cores of a busy machine. The numbers of alarms and changes are those of the rows above.
+Each had `--faults 150`. After the first three, up to three ran at a time on 9 cores of a busy machine. The numbers of alarms and changes are those of the rows above.
 
 | Product | Changes | Seed and flags | Faults | Answers | Result |
 |---|---|---|---|---|---|
@@ -52,6 +52,11 @@ Each had `--faults 150`. After the first three, three ran at a time on 9 cores o
 | 8d794223 | 1 to 4 | 3213 `--doubts` | 163 | 60,161 | Alarm 5. Its replay ended every gap. |
 | 8d794223 | 1 to 4 | 3214 `--doubts --slow-nodes` | 185 | 134,934 | Passed, with a replay |
 | 8d794223 | 1 to 4 | 3215 `--doubts` | 160 | 78,630 | Passed |
+| 520b33e3 | 1 to 4 | 3216 `--doubts` | 160 | 77,895 | Passed |
+| 520b33e3 | 1 to 4 | 3217 `--doubts --repair` | 166 | 104,090 | Passed |
+| 520b33e3 | 1 to 4 | 3218 `--sites --slow-nodes --repair --pair` | 158 | 35,053 | Passed |
+| 520b33e3 | 1 to 5 | 3219 `--doubts` | 167 | 54,935 | Passed |
+| 520b33e3 | 1 to 5 | 3220 `--doubts` | 161 | 47,612 | Passed, with a replay |
 
 From 192ec480 on, the product also had [the fix of a range's end](../bugs/closed-store-delays-end-of-range.md).
 
