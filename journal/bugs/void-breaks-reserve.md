@@ -10,6 +10,6 @@ A release keeps no reserve if the open hour has the shoppers for it, although a 
 | Count it only with `2k` shoppers. | Tried. It delayed cells in eight existing tests, and eleven voids still break it. |
 | Book the one void that would break the reserve as a refund. | Chosen. The net is the same, and no other day changes. |
 
-The buffer counts those shoppers in memory, so a void during a release, or between a restart and the next release, can still cause a late posting, which is flagged.
+The buffer first counted those shoppers only in memory, so a void [during a release](void-during-a-release-breaks-reserve.md) or [after a restart](void-after-a-restart-breaks-reserve.md) could still cause a late posting.
 
 Test: `gateway.TestVoidInTheOpenHourPostsNoSaleLate`.

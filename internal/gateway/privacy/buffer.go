@@ -40,6 +40,7 @@ type Buffer struct {
 	// earlyClosedDays are the closed days whose late window had not passed at the last run.
 	earlyClosedDays []cell.Day
 	downtimes       []Downtime
+	reserveBuyers   reserveBuyers
 
 	lastSequence   uint64 // Of the newest sale.
 	lastReceivedAt int64  // Unix seconds.
@@ -50,8 +51,6 @@ type Buffer struct {
 	reservedHours     []int64
 	minorAwaitingDays []cell.Day
 	isLastRunSettle   bool
-	// reserveBuyers is in no snapshot either. Without it, a cancellation can only cause a late posting.
-	reserveBuyers reserveBuyers
 	// replayedReserves belongs to SetReplayedReserves.
 	replayedReserves []cell.Day
 	// isSettled is set from a settle until the next transaction.
@@ -126,6 +125,7 @@ func NewBuffer(catalog *chain.Catalog, store chain.StoreCode) *Buffer {
 	b := &Buffer{
 		routes: map[hour][]route{}, unbookedRefunds: map[cell.Day]basket.Amount{},
 		postings: postings{}, postedCounts: map[cell.Day]int64{}, cancelledSales: map[uint64]bool{},
+		reserveBuyers: reserveBuyers{},
 	}
 	b.SetCatalog(catalog, store)
 	return b

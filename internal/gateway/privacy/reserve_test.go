@@ -27,3 +27,15 @@ func TestDeferredCancellationsKeepTheReserveOfTheOpenHour(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartKeepsTheReserveOfTheOpenHour(t *testing.T) {
+	s := newTestStore(t)
+	s.addFirstHour("7")
+	s.addSales(20, "7 10:00", "d0c0")
+	openSales := []*basket.Transaction{s.addSales(10, "7 11:00", "d0c0"), s.addSales(1, "7 11:00", "d0c0")}
+	s.runBuffer(privacy.RunOptions{Now: s.parseTime("7 11:05")})
+	restarted := restartBuffer(t, s.buffer, s.catalog)
+	if first, second := restarted.CancelSale(openSales[0]), restarted.CancelSale(openSales[1]); !first || second {
+		t.Errorf("the cancellations of 11 buyers give %t and %t, expected only the first", first, second)
+	}
+}

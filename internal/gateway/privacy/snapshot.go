@@ -235,6 +235,22 @@ func (c *snapshotCodec) codeRoute(r *route) {
 	})
 }
 
+func (c *snapshotCodec) codeReserveBuyers(day *cell.Day) {
+	c.codeDay(day)
+	if c.decoder != nil {
+		c.reserveBuyers[*day] = map[basket.Shopper]int64{}
+	}
+	buyers := c.reserveBuyers[*day]
+	codeList(c, new(slices.Sorted(maps.Keys(buyers))), func(buyer *basket.Shopper) {
+		c.codeShopper(buyer)
+		cents := buyers[*buyer]
+		c.codeSigned(&cents)
+		if c.decoder != nil {
+			buyers[*buyer] = cents
+		}
+	})
+}
+
 func (c *snapshotCodec) codeBuffer() {
 	c.codeSequence(&c.lastSequence)
 	c.codeSigned(&c.lastReceivedAt, &c.lastRunAt)
@@ -274,5 +290,8 @@ func (c *snapshotCodec) codeBuffer() {
 	})
 	if c.version > 4 {
 		codeList(c, &c.weeklyRows, c.codeWeeklyRow)
+	}
+	if c.version > 5 {
+		codeList(c, new(slices.Sorted(maps.Keys(c.reserveBuyers))), c.codeReserveBuyers)
 	}
 }

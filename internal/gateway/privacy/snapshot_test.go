@@ -67,14 +67,14 @@ func TestDayThatAnEarlierRuleFoldedGetsItsBreakdown(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !bytes.Equal(s.buffer.AppendSnapshot(nil)[1:], append(snapshot[1:], 0)) {
-		t.Error("the restored Buffer's snapshot differs in more than its version and its empty list of weekly rows")
+	if !bytes.Equal(s.buffer.AppendSnapshot(nil)[1:], append(snapshot[1:], 0, 0)) {
+		t.Error("the restored Buffer's snapshot differs in more than its version and two empty lists at its end")
 	}
 	s.runBuffer(privacy.RunOptions{Now: s.parseTime("8 06:05")})
 	s.expectCells(cell.ViewBreakdownIn, "7 d0c1 sales=1600", "7 d0c2 sales=1600", "7 sales=993")
 }
 
-func TestVersion5SnapshotDiffersOnlyInItsVersion(t *testing.T) {
+func TestVersion5SnapshotGainsOnlyAnEmptyListOfBuyers(t *testing.T) {
 	snapshot, err := os.ReadFile("testdata/fold-snapshot-v5.bin")
 	if err != nil {
 		t.Fatal(err)
@@ -83,7 +83,7 @@ func TestVersion5SnapshotDiffersOnlyInItsVersion(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !bytes.Equal(buffer.AppendSnapshot(nil)[1:], snapshot[1:]) {
+	if !bytes.Equal(buffer.AppendSnapshot(nil)[1:], append(snapshot[1:], 0)) {
 		t.Error("the restored Buffer has another snapshot")
 	}
 }
