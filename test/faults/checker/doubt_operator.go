@@ -180,7 +180,8 @@ func (t *till) sendEvidence(ctx context.Context, lastDay int) error {
 		}
 		if status.listsDay(day) && (earlier == nil || !earlier.ResolvedAt.IsZero()) {
 			hasMismatch, closeErr := t.closeDay(ctx, day, totals[day])
-			if err = errors.Join(err, closeErr); hasMismatch && day < today-outboxReplayDays {
+			err = errors.Join(err, closeErr)
+			if hasMismatch && day < today-outboxReplayDays {
 				lastMissingDay = day
 			}
 		}
