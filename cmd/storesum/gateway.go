@@ -86,7 +86,7 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("store", storeBundle.ID)
 	config := gateway.Config{
 		Clock: gateway.NewSystemClock(), Rebuild: options.shouldRebuild, Logger: logger,
-		PreviousShopperKey: storeBundle.ShopperKey,
+		PreviousShopperKey: storeBundle.ShopperKey, VerdictSecret: []byte(storeBundle.AdminToken),
 	}
 	if options.manualClock != "" {
 		config.Clock = nil

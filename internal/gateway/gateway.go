@@ -38,7 +38,9 @@ type Config struct {
 	Rebuild bool
 	// PreviousShopperKey is the bundle's key, if it has one. Only the upgrade of a version 1 directory uses it.
 	PreviousShopperKey []byte
-	Logger             *slog.Logger
+	// VerdictSecret keys the hashes that the outboxes keep. The store's gateways share it, and no till has it.
+	VerdictSecret []byte
+	Logger        *slog.Logger
 }
 
 // session is the state of one process, which outlives any engine.
@@ -48,6 +50,7 @@ type session struct {
 	logger             *slog.Logger
 	clock              trustedClock
 	previousShopperKey []byte
+	verdictSecret      []byte
 	peerActiveUntil    time.Time
 
 	catalog *chain.Catalog
@@ -102,6 +105,7 @@ func Open(config Config) (*Gateway, error) {
 	g := &Gateway{onVersion: func() {}, session: session{
 		directory: config.Directory, logger: config.Logger, previousShopperKey: config.PreviousShopperKey,
 		clock: trustedClock{reader: config.Clock, now: config.ManualTime}, peerActiveUntil: config.PeerActiveUntil,
+		verdictSecret: config.VerdictSecret,
 	}}
 	g.setCatalog(config.Catalog)
 	if err := errors.Join(g.readRunningMark(), g.readFailedDays()); err != nil {

@@ -7,6 +7,8 @@ package gateway
 
 import (
 	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -27,7 +29,8 @@ const (
 	maxVerdictCount = 256
 )
 
-// verdictKey identifies a line by its day and a hash.
+// verdictKey identifies a line by its day and a hash. That is keyed, since an outbox saves it as plaintext, and ids and
+// times can be enumerated.
 type verdictKey struct {
 	Day  cell.Day `json:"day"`
 	Hash uint64   `json:"hash"`
@@ -71,8 +74,9 @@ func (s *verdictSet) addKeys(keys ...verdictKey) (hasChanged bool) {
 }
 
 func (s *session) newVerdictKey(kind, id string, unixTime int64) verdictKey {
-	hash := link.HashID(fmt.Sprint(kind, " ", unixTime, " ", id))
-	return verdictKey{s.getDay(unixTime), hash >> (64 - 8*verdictHashBytes)}
+	mac := hmac.New(sha256.New, s.verdictSecret)
+	mac.Write(fmt.Append(nil, "storesum verdict ", kind, " ", unixTime, " ", id))
+	return verdictKey{s.getDay(unixTime), binary.BigEndian.Uint64(mac.Sum(nil)) >> (64 - 8*verdictHashBytes)}
 }
 
 // getVoidKey omits the suffix of a reused id, which depends on the order of arrival too.

@@ -49,6 +49,12 @@ func TestEachSuccessorRepeatsTheBookingOfAVoid(t *testing.T) {
 	s.requireReplayedRefunds(0)
 }
 
+func TestVerdictMatchesOnlyUnderTheSecretOfItsWriter(t *testing.T) {
+	s := newLaneStoreWithRefundedVoid(t)
+	s.config.VerdictSecret = []byte("another secret")
+	s.requireReplayedRefunds(0)
+}
+
 func TestUpgradeSharesTheBookingOfEarlierVoids(t *testing.T) {
 	s := newLaneStoreWithRefundedVoid(t)
 	_, err := s.updateState(func(e *engine) error {

@@ -21,6 +21,6 @@ Its log then has the bookings of the cells, and the balance needs no rebooking.
 | Hashes in the doubts (chosen) | No outbox changes, and each lane has the verdicts of all. |
 
 **Costs.** An outbox writes once more for each new verdict, and each batch and reply carries up to 2,048 bytes. About 200 verdicts fit, the latest first. The upgrade reads the log once more at a store with lanes.
-A lane that can guess an id and a second can learn that it was a refunded void or a malformed line.
+The hashes were unkeyed at first, which [disclosed voids](../bugs/outbox-discloses-a-refunded-void.md). A lane still learns how many verdicts each day has.
 
 **Test.** `gateway.TestRandomTakeoversKeepTheBookingOfEachVoid` has up to 120 voids, a third of them delayed, and two takeovers that each add up to 30 sales and 30 returns.
