@@ -10,6 +10,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 var (
@@ -158,5 +159,49 @@ func BenchmarkFindSilentDaysInThreeYears(b *testing.B) {
 	}
 	for b.Loop() {
 		s.engine.classifySilence()
+	}
+}
+
+func TestLateUploadEndsAnAdoptedSilenceOnlyIfItFillsIt(t *testing.T) {
+	const outageDay = 9
+	for name, outage := range map[string][2]time.Duration{"unaligned": {625, 695}, "first hours": {540, 660}} {
+		t.Run(name, func(t *testing.T) {
+			s := newLaneStore(t)
+			s.setLanes(chain.Lane{ID: "a", From: new(getTestDay(8))}, chain.Lane{ID: "b", From: new(getTestDay(8))})
+			sendMinutes := func(day, first, end time.Duration) {
+				var sales []simulate.Transaction
+				for sinceStart := day*oneDay + first*time.Minute; sinceStart < day*oneDay+end*time.Minute; sinceStart += time.Minute {
+					sales = append(sales, newSale(sinceStart.String(), sinceStart, 100))
+					sales[len(sales)-1].Shopper = sinceStart.String()
+				}
+				if day < 8 {
+					_, err := s.Ingest(encodeLines(t, sales), false)
+					s.requireNoError(err)
+				} else {
+					s.confirmInRelay(s.a, s.a, s.clock.now.Sub(testStart), sales...)
+				}
+			}
+			tradeDay := func(day time.Duration) {
+				s.clock.now = testStart.Add(day*oneDay + 13*time.Hour)
+				if day == outageDay {
+					sendMinutes(day, 540, outage[0])
+					sendMinutes(day, outage[1], 780)
+				} else {
+					sendMinutes(day, 540, 780)
+				}
+				s.reportUntil(day*oneDay+19*time.Hour, s.a, s.b)
+				s.syncCentral()
+			}
+			for day := range time.Duration(outageDay + 1) {
+				tradeDay(day)
+			}
+			s.takeOverAt(outageDay*oneDay + 20*time.Hour)
+			sendMinutes(outageDay, 780, 800)
+			tradeDay(10)
+			s.requireGaps("no_transactions 9..9")
+			sendMinutes(outageDay, outage[0], outage[1])
+			tradeDay(11)
+			s.requireGaps("")
+		})
 	}
 }
