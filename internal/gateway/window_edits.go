@@ -37,6 +37,11 @@ func (w *windowEdits) addEdits(added ...windowEdit) bool {
 		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Since, b.Since))
 	})
 	merged = slices.CompactFunc(merged, func(a, b windowEdit) bool { return a.Revision == b.Revision })
+	for index := len(merged) - 1; index > 0; index-- { // A successor notes its first window before it has the edits.
+		if edit := merged[index]; edit.Days == edit.PreviousDays && edit.Days == merged[index-1].Days {
+			merged = slices.Delete(merged, index, index+1)
+		}
+	}
 	previous := *w
 	*w = merged[max(len(merged)-maxWindowEditCount, 0):]
 	return !slices.Equal(previous, *w)
@@ -65,7 +70,8 @@ func decodeWindowEdits(decoder *encoding.Decoder) (edits windowEdits) {
 }
 
 // noteWindowEdit precedes each commit. It waits for the claim: the catalog of a standby can be older than an edit that
-// the active gateway has noted.
+// the active gateway has noted. The first window counts as an edit, so that a successor whose catalog has another one
+// applies that only to later refunds.
 func (e *engine) noteWindowEdit() {
 	lanes, days := &e.state.Lanes, e.catalog.CorrectionWindowDays
 	if len(e.store.Lanes) == 0 || !e.hasClaimed {
@@ -75,11 +81,16 @@ func (e *engine) noteWindowEdit() {
 	if edits := lanes.Verdicts.WindowEdits; len(edits) > 0 {
 		last = edits[len(edits)-1]
 	}
+	since := max(e.clock.readTime().now.Unix(), e.state.LatestTime) + 1
 	if last.Days != days && last.Revision < e.catalog.Revision {
 		lanes.Verdicts.WindowEdits.addEdits(windowEdit{
-			Revision: e.catalog.Revision, Since: max(e.clock.readTime().now.Unix(), e.state.LatestTime) + 1,
+			Revision: e.catalog.Revision, Since: since,
 			Days: days, PreviousDays: last.Days, DeletedThrough: e.state.DeletedThrough,
 		})
+		e.needsCheckpoint = true
+	}
+	if len(lanes.Verdicts.WindowEdits) == 0 {
+		lanes.Verdicts.WindowEdits.addEdits(windowEdit{Revision: e.catalog.Revision, Since: since, Days: days, PreviousDays: days})
 		e.needsCheckpoint = true
 	}
 	lanes.WindowDays, e.needsCheckpoint = days, e.needsCheckpoint || lanes.WindowDays != days

@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -131,6 +132,52 @@ func TestReplayWithoutTheSalesOfALongerWindowKeepsTheirRefunds(t *testing.T) {
 		s.requireGaps("")
 		s.requireUnverifiedDays("")
 	}
+}
+
+func TestEditThatOnlyTheSuccessorReceivesMovesNoRefund(t *testing.T) {
+	for _, windows := range [][2]int{{14, 7}, {7, 14}, {30, 4}} {
+		for _, claimsFirst := range []bool{false, true} {
+			s := newLaneStoreWithWindow(t, windows[0])
+			s.tradeDays(0, 12)
+			s.sendRefunds(refundedSaleTime, 12, windows[0] == 30)
+			s.tradeDays(13, 14)
+			expected := fmt.Sprint(s.listCentralRefunds(14))
+			s.config.Catalog = s.config.Catalog.Clone()
+			s.config.Catalog.CorrectionWindowDays = windows[1]
+			s.config.Catalog.Revision++
+			s.replaceDisk(nil)
+			if !claimsFirst {
+				s.sendHeartbeats()
+			}
+			s.syncAsNewProcess()
+			s.tradeDays(15, 16)
+			if actual := fmt.Sprint(s.listCentralRefunds(16)); actual != expected {
+				t.Errorf("windows=%v claimsFirst=%t: the refunds by day are %s, expected %s", windows, claimsFirst, actual, expected)
+			}
+			s.requireGaps("")
+			s.requireUnverifiedDays("")
+		}
+	}
+}
+
+// Neither the checkpoint nor the outboxes have an edit that 0.5.0 has applied.
+func TestWindowRaisedBeforeTheUpgradeMovesNoRefund(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the refunds by day are map\[1970-01-02:\[1200 0\]`) {
+		return
+	}
+	s := newLaneStoreWithWindow(t, 3)
+	s.tradeDays(0, 5)
+	s.sendRefunds(oneDay+9*time.Hour, 5, false)
+	s.tradeDays(6, 6)
+	s.editWindow(6)
+	_, err := s.updateState(func(e *engine) error {
+		e.state.Lanes.Verdicts, e.state.Lanes.WindowDays = sharedVerdicts{}, 0
+		return nil
+	})
+	s.requireNoError(err)
+	s.discardDoubts()
+	s.tradeDays(7, 7)
+	s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
 }
 
 func TestWindowEditsKeepTheFirstTimeOfEachRevision(t *testing.T) {

@@ -47,6 +47,8 @@ type replayRunner struct {
 	earlyDays daySet
 	// deletedThrough bounds the times of the transactions that a gateway has deleted under an earlier window.
 	deletedThrough time.Duration
+	// editsAtTakeover adds a window edit that only the successor receives.
+	editsAtTakeover bool
 }
 
 func TestRandomTakeoversChangeNoExactDay(t *testing.T) {
@@ -86,7 +88,7 @@ func TestTakeoverMovesNoReturnThatHadLackedItsDeletedSale(t *testing.T) {
 
 // newReplayRunner gives every third history only ordinary inputs.
 func newReplayRunner(seed uint64, trace io.Writer) *replayRunner {
-	r := &replayRunner{doubtRunner: newDoubtRunner(seed, trace)}
+	r := &replayRunner{doubtRunner: newDoubtRunner(seed, trace), editsAtTakeover: seed%5 == 0}
 	r.isClean, r.faultRate, r.lacksOracle = seed%3 == 0, 0, true
 	for index, input := range replayInputs {
 		if index < ordinaryInputCount && r.drawEvent(0.6) || !r.isClean && r.drawEvent(0.3) {
@@ -141,6 +143,9 @@ func (r *replayRunner) checkTakeover(day int) int {
 	r.writeTrace("%s: takeover", formatTime(r.now))
 	r.counters["clean_takeovers"]++
 	r.stopMachine(lost)
+	if r.editsAtTakeover {
+		r.reviseCatalog(r.editWindow)
+	}
 	r.startMachine(r.machines[1-slices.Index(r.machines[:], lost)])
 	r.runMachines()
 	const quietDayCount = 2
@@ -287,12 +292,14 @@ func (r *replayRunner) addOperatorInputs() {
 		r.resolveRejections(rejected)
 	}
 	if r.drawInput(inputWindowEdit, 0.12) {
-		r.editCatalog(func(catalog *chain.Catalog) {
-			r.deletedThrough = max(r.deletedThrough, r.now-time.Duration(catalog.CorrectionWindowDays)*oneDay)
-			catalog.CorrectionWindowDays = 2 + r.random.IntN(maxEditedWindowDays-1)
-			r.writeTrace("    correction_window_days=%d", catalog.CorrectionWindowDays)
-		})
+		r.editCatalog(r.editWindow)
 	}
+}
+
+func (r *replayRunner) editWindow(catalog *chain.Catalog) {
+	r.deletedThrough = max(r.deletedThrough, r.now-time.Duration(catalog.CorrectionWindowDays)*oneDay)
+	catalog.CorrectionWindowDays = 2 + r.random.IntN(maxEditedWindowDays-1)
+	r.writeTrace("    correction_window_days=%d", catalog.CorrectionWindowDays)
 }
 
 // resolveRejections enters sale again under a new id if the gateway has rejected it.
@@ -304,9 +311,13 @@ func (r *replayRunner) resolveRejections(sale *transaction) {
 	}
 }
 
-func (r *replayRunner) editCatalog(edit func(*chain.Catalog)) {
+func (r *replayRunner) reviseCatalog(edit func(*chain.Catalog)) {
 	r.catalog = r.catalog.Clone()
 	edit(r.catalog)
 	r.catalog.Revision++
+}
+
+func (r *replayRunner) editCatalog(edit func(*chain.Catalog)) {
+	r.reviseCatalog(edit)
 	requireNoError(r.getActive().gateway.SetCatalog(r.catalog))
 }
