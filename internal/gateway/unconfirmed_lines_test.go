@@ -3,9 +3,12 @@ package gateway
 // Lines whose outbox has no confirmation time, so that a replay cannot repeat their verdict.
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/lane"
 )
 
@@ -36,21 +39,46 @@ func TestReplayFlagsARejectedLineWithoutItsConfirmationTime(t *testing.T) {
 	}
 }
 
-// The lost gateway has left no mark, as one of release 0.5.0.
+// The lost gateway has left no mark, as one of release 0.5.0. If it lacks lines that precede a claim, it has rejected them.
 func TestReplayFlagsALineThatItsEstimatedArrivalMisdates(t *testing.T) {
-	for arrival, expected := range map[time.Duration]bool{oneDay + 10*time.Hour: true, 3*oneDay + time.Hour: false} {
-		s := newSyncedLaneStore(t)
+	for _, test := range []struct {
+		arrival  time.Duration
+		wasSaved bool
+	}{{oneDay + 10*time.Hour, false}, {3*oneDay + time.Hour, false}, {3*oneDay + time.Hour, true}} {
+		s, sales := newSyncedLaneStore(t), newSales("replayed", 20, 3*oneDay+10*time.Hour)
+		if test.wasSaved {
+			s.reportUntil(3*oneDay+time.Hour, s.a, s.b)
+			s.sendThrough(s.a, sales...)
+			sales = nil
+		}
 		s.reportUntil(5*oneDay, s.a, s.b)
 		s.syncAsNewProcess()
-		s.confirmInRelay(s.a, s.a, 0, newSales("replayed", 20, 3*oneDay+10*time.Hour)...)
+		s.confirmInRelay(s.a, s.a, 0, sales...)
 		for index := range s.a.confirmations {
-			estimate := min(s.a.lines[index].Time.Unix(), testStart.Add(arrival).Unix())
+			estimate := min(s.a.lines[index].Time.Unix(), testStart.Add(test.arrival).Unix())
 			s.a.confirmations[index] = lane.Confirmation{Time: estimate, IsEstimate: true}
 		}
 		s.takeOverAt(6 * oneDay)
 		s.reportUntil(8*oneDay, s.a, s.b)
-		if s.isFlagged(3) != expected {
-			t.Errorf("arrival=%s: isFlagged(3)=%t, expected %t", arrival, !expected, expected)
+		if s.isFlagged(3) == test.wasSaved {
+			t.Errorf("%+v: isFlagged(3)=%t, expected %t", test, test.wasSaved, !test.wasSaved)
 		}
+	}
+}
+
+// An outbox of 0.5.0 sends no estimate, and its gateway has left no mark of the rejection.
+func TestReplayWithoutEstimatesFlagsAResolvedRejection(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 3 is exact with 5200 cents`) {
+		return
+	}
+	s := newLaneStoreWithWindow(t, 4)
+	s.tradeDays(0, 3)
+	position := len(s.a.lines)
+	s.tradeDays(4, 5)
+	s.a.lines = slices.Insert(s.a.lines, position, newSales("resolved", 12, 3*oneDay+10*time.Hour)...)
+	s.takeOverAt(5*oneDay + 12*time.Hour)
+	s.tradeDays(6, 7)
+	if cents := s.sumCentralDay(3)[cell.SalesCents]; cents != 4000 && !s.isFlagged(3) {
+		t.Errorf("day 3 is exact with %d cents, expected 4000 or a flag", cents)
 	}
 }

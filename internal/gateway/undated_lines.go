@@ -18,25 +18,29 @@ type lineOrder struct {
 	// that of any line, in Unix seconds.
 	TimelyThrough int64 `json:"timely_through,omitempty"`
 	Latest        int64 `json:"latest,omitempty"`
-	// SuspectDays have a line that may have been misdated.
+	// SuspectDays have a line that may have been rejected.
 	SuspectDays daySet `json:"suspect_days,omitempty"`
 	// AheadDays are those of the lines since the last timely one. They become RefutedDays if another follows.
 	AheadDays   daySet `json:"ahead_days,omitempty"`
 	RefutedDays daySet `json:"refuted_days,omitempty"`
 }
 
-// addLine notes a line of day at unixTime. window is the correction window.
-func (o *lineOrder) addLine(day cell.Day, unixTime int64, window time.Duration) {
-	lead := int64(maxFutureTime / time.Second)
+// addLine notes a line at unixTime. window is the correction window.
+func (o *lineOrder) addLine(unixTime int64, window time.Duration, getDay func(int64) cell.Day) {
+	day, lead := getDay(unixTime), int64(maxFutureTime/time.Second)
 	switch {
 	case o.TimelyThrough == 0: // Nothing precedes it.
 		o.TimelyThrough = unixTime
 	case unixTime > o.TimelyThrough+lead:
 		o.SuspectDays.add(day, day)
 		o.AheadDays.add(day, day)
+		if unixTime > o.Latest+lead { // The earlier lines that were ahead may have followed a day without trading.
+			o.TimelyThrough = max(o.TimelyThrough, o.Latest)
+		}
 	case unixTime < o.Latest-int64(window/time.Second):
 		o.SuspectDays.add(day, day)
 	default:
+		o.AheadDays.remove(0, min(day, getDay(o.TimelyThrough)))
 		o.RefutedDays.addAll(o.AheadDays)
 		o.TimelyThrough, o.AheadDays = max(o.TimelyThrough, unixTime), nil
 	}
@@ -56,9 +60,13 @@ func (e *engine) advanceLineOrder(member *batch, reading clockReading) (order li
 	}
 	for index := range member.lines {
 		line := &member.lines[index]
-		isDated := len(header.Confirmations) > 0 && header.Confirmations[index].Time != 0
+		isEstimate := len(header.Confirmations) > 0 && header.Confirmations[index].IsEstimate
+		isDated := len(header.Confirmations) > 0 && header.Confirmations[index].Time != 0 && !isEstimate
 		if !isDated && line.Err == nil && line.Time.Sub(reading.getLatest()) <= maxFutureTime { // A later one is rejected.
-			order.addLine(e.getDay(line.Time.Unix()), line.Time.Unix(), e.getWindow())
+			order.addLine(line.Time.Unix(), e.getWindow(), e.getDay)
+			if day := e.getDay(line.Time.Unix()); isEstimate { // It precedes the upgrade, so no rejection has marked its day.
+				order.SuspectDays.add(day, day)
+			}
 			hasChanged = true
 		}
 	}

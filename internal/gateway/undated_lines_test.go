@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -22,13 +24,18 @@ func TestReplayWithoutArrivalTimesFlagsOnlyTheDaysOfMisdatedLines(t *testing.T) 
 		"open day":        {newSales("wrong", 1, 9*oneDay+8*time.Hour), "9..9"},
 		"old sale":        {newSales("wrong", 1, oneDay+10*time.Hour), "1..1"},
 		"after a closure": {},
+
+		"open day after a closure":   {newSales("wrong", 1, 9*oneDay+8*time.Hour), "9..9"},
+		"open day with estimates":    {newSales("wrong", 1, 9*oneDay+8*time.Hour), "9..9"},
+		"none with estimates":        {},
+		"timely sale with estimates": {newSales("resolved", 1, 6*oneDay+10*time.Hour), "6..6"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newLaneStore(t)
 			s.setCorrectionWindow(4)
 			var position int
 			for day := range time.Duration(10) {
-				if name != "after a closure" || day != 3 {
+				if !strings.HasSuffix(name, "after a closure") || day != 3 {
 					s.tradeInBothLanes(day*oneDay + 9*time.Hour)
 				}
 				if day == 6 {
@@ -37,9 +44,21 @@ func TestReplayWithoutArrivalTimesFlagsOnlyTheDaysOfMisdatedLines(t *testing.T) 
 				s.syncAsNewProcess()
 			}
 			s.a.lines = slices.Insert(s.a.lines, position, test.lines...)
+			addEstimates := func() {
+				for _, line := range s.a.lines[len(s.a.confirmations):] {
+					if strings.HasSuffix(name, "with estimates") {
+						s.a.confirmations = append(s.a.confirmations, lane.Confirmation{Time: line.Time.Unix(), IsEstimate: true})
+					}
+				}
+			}
+			addEstimates()
 			for day := range time.Duration(2) {
 				s.takeOverAt((9+day)*oneDay + 12*time.Hour)
-				s.tradeInBothLanes((10+day)*oneDay + 9*time.Hour)
+				for _, o := range []*testOutbox{s.a, s.b} {
+					o.lines = append(o.lines, newSales(o.laneID+(10+day).String(), 20, (10+day)*oneDay+9*time.Hour)...)
+				}
+				addEstimates()
+				s.reportUntil((10+day)*oneDay+630*time.Minute, s.a, s.b)
 				s.syncAsNewProcess()
 				if day == 0 || test.expected == "" {
 					s.requireUnverifiedDays(test.expected)
