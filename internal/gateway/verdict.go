@@ -172,9 +172,11 @@ func (e *engine) noteAliasVerdict(member *batch, line *pos.Line, saved *link.Rec
 }
 
 // noteUnrepeatableRejection follows a new rejection of line. If that depends on the log or the catalog, a replay can
-// save the line after it has been entered again, so no lane proves its day. A void that waits needs no new entry.
+// save the line after it has been entered again, so no lane proves its day. A void that waits needs no new entry,
+// unless its original is the obstacle: a replay that lacks that one refunds the void's own lines.
 func (e *engine) noteUnrepeatableRejection(member *batch, line *pos.Line, rejected *Rejection, arrived *arrival) {
-	isWaitingVoid := line.Type == pos.Void && rejected.Code == CodeInvalid
+	isWaitingVoid := line.Type == pos.Void && rejected.Code == CodeInvalid &&
+		(rejected.originalDay == 0 || rejected.lacksOriginal || len(line.Items) == 0)
 	isRepeatable := line.Err != nil || rejected.isMisdated || isWaitingVoid
 	if member.lane == nil || isRepeatable && !line.HasOtherCurrency(e.catalog.Currency) {
 		return
