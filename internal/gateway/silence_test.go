@@ -170,7 +170,8 @@ func TestLateUploadEndsAnAdoptedSilenceOnlyIfItFillsIt(t *testing.T) {
 			s.setLanes(chain.Lane{ID: "a", From: new(getTestDay(8))}, chain.Lane{ID: "b", From: new(getTestDay(8))})
 			sendMinutes := func(day, first, end time.Duration) {
 				var sales []simulate.Transaction
-				for sinceStart := day*oneDay + first*time.Minute; sinceStart < day*oneDay+end*time.Minute; sinceStart += time.Minute {
+				for minute := first; minute < end; minute++ {
+					sinceStart := day*oneDay + minute*time.Minute
 					sales = append(sales, newSale(sinceStart.String(), sinceStart, 100))
 					sales[len(sales)-1].Shopper = sinceStart.String()
 				}

@@ -39,7 +39,7 @@ func TestReplayFlagsARejectedLineWithoutItsConfirmationTime(t *testing.T) {
 	}
 }
 
-// The lost gateway has left no mark, as one of release 0.5.0. If it lacks lines that precede a claim, it has rejected them.
+// The lost gateway has left no mark, as one of release 0.5.0. It has rejected the claimed lines that it lacks.
 func TestReplayFlagsALineThatItsEstimatedArrivalMisdates(t *testing.T) {
 	for _, test := range []struct {
 		arrival  time.Duration

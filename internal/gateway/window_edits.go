@@ -90,7 +90,8 @@ func (e *engine) noteWindowEdit() {
 		e.needsCheckpoint = true
 	}
 	if len(lanes.Verdicts.WindowEdits) == 0 {
-		lanes.Verdicts.WindowEdits.addEdits(windowEdit{Revision: e.catalog.Revision, Since: since, Days: days, PreviousDays: days})
+		first := windowEdit{Revision: e.catalog.Revision, Since: since, Days: days, PreviousDays: days}
+		lanes.Verdicts.WindowEdits.addEdits(first)
 		e.needsCheckpoint = true
 	}
 	lanes.WindowDays, e.needsCheckpoint = days, e.needsCheckpoint || lanes.WindowDays != days

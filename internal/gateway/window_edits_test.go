@@ -152,7 +152,7 @@ func TestEditThatOnlyTheSuccessorReceivesMovesNoRefund(t *testing.T) {
 			s.syncAsNewProcess()
 			s.tradeDays(15, 16)
 			if actual := fmt.Sprint(s.listCentralRefunds(16)); actual != expected {
-				t.Errorf("windows=%v claimsFirst=%t: the refunds by day are %s, expected %s", windows, claimsFirst, actual, expected)
+				t.Errorf("windows=%v claimsFirst=%t: the refunds are %s, expected %s", windows, claimsFirst, actual, expected)
 			}
 			s.requireGaps("")
 			s.requireUnverifiedDays("")
