@@ -13,4 +13,5 @@
   A first batch of history without an import's mark is lost in the same way. One batch of the lanes after the import flags the day, and a day of the window is always flagged.
 - **Cause.** The agreeing totals end the import's mark at once, and the day is listed as unacked only once the sales are saved. History waits only until the outboxes list its day as having another source, which flags no day before the window.
 - **Not built.** History could wait until the outboxes list its old days as unacked. An acked version between that wait and the save would supersede the copy, and a store whose lanes are down could import nothing. So the doubt must be saved before the sales, and outlast agreeing totals, which is a new state.
+  The reply could instead wait for the copy after the save, as that of a mismatch does. Saved sales make no version, so with the lanes down each such batch would get 503 until the next release.
 - **Tests.** `gateway.TestTakeoverFlagsTheDayOfASecondImport` passes. `gateway.TestTakeoverBeforeTheNextHeartbeatFlagsTheOldDayOfASecondImport` is marked.
