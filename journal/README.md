@@ -275,3 +275,4 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Reruns of the failing seeds and flaky tests of 0.5.0](decisions/reruns-of-failing-seeds.md)
 - [Second reading of the tests that changed for 0.6.0](decisions/second-reading-of-tests-for-0.6.0.md)
 - [Second reading of the later test changes for 0.6.0](decisions/second-reading-of-later-tests-for-0.6.0.md)
+- [Second reading of the final test changes for 0.6.0](decisions/second-reading-of-final-tests-for-0.6.0.md)

@@ -170,6 +170,32 @@ func TestTotalsOfASalesDayEndNoGapOfALostReportedReturn(t *testing.T) {
 	s.requireGaps("")
 }
 
+// Both rejected lines are sales, but the successor has only their days.
+// See journal/bugs/clearing-leaves-an-earlier-rejection-a-gap.md.
+func TestTotalsEndTheGapOfALostRejectionBeforeAClearedOne(t *testing.T) {
+	if knownbug.ExpectFailure(t, `hasTakeover=true: the gaps are "rejected_transactions 1..1, cleared 3..3"`) {
+		return
+	}
+	for _, hasTakeover := range []bool{false, true} {
+		s := newLaneStoreWithWindow(t, 4)
+		s.tradeDays(0, 3)
+		_, err := s.ReportRejections([]RejectedReceipt{{ID: "first", Day: getTestDay(1)}, {ID: "second", Day: getTestDay(3)}})
+		s.requireNoError(err)
+		s.tradeDays(4, 4)
+		if hasTakeover {
+			s.takeOverAt(4*oneDay + 12*time.Hour)
+		}
+		s.sendThrough(s.a, newSale("first", oneDay+10*time.Hour, 100))
+		s.closeWithRecordedCounts(1, 1)
+		_, err = s.ClearGaps(getTestDay(3), getTestDay(3))
+		s.requireNoError(err)
+		s.tradeDays(5, 6)
+		if gaps := s.formatGaps(); gaps != "cleared 3..3" {
+			t.Errorf("hasTakeover=%t: the gaps are %q, expected only the cleared day", hasTakeover, gaps)
+		}
+	}
+}
+
 func TestReplayedVoidIsNoGapBesideAnOriginalThatWasDeleted(t *testing.T) {
 	for _, replaysFirst := range []bool{false, true} {
 		for _, isSameLane := range []bool{false, true} {

@@ -43,6 +43,12 @@ func (f *fixture) requireGaps(duration time.Duration, expected ...cell.Day) {
 	}
 }
 
+// moveFile moves a file of the directory to path.
+func (f *fixture) moveFile(name, path string) {
+	f.requireSuccess(os.Rename(f.getPath(name), path))
+	f.stampTimes(".")
+}
+
 func (f *fixture) archiveFile(name string) { f.moveFile(name, filepath.Join(f.TempDir(), name)) }
 
 func TestUnreadableFileFlagsEachDaySinceItsFirstFailure(t *testing.T) {

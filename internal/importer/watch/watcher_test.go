@@ -63,9 +63,11 @@ type fixture struct {
 	saved                           []string // NUMBER:CENTS, or "gap".
 	// refundGapTimes has the gap lines of the days that an unknown refund can change, which lines and saved omit.
 	refundGapTimes []time.Time
-	through        time.Time
-	pending        []lane.Span
-	catalog        *chain.Catalog
+	// checkedRefundGapCount is the length of refundGapTimes at the last requireSaved.
+	checkedRefundGapCount int
+	through               time.Time
+	pending               []lane.Span
+	catalog               *chain.Catalog
 	// catalogDelay precedes each reply with the catalog, or catalogError.
 	catalogDelay time.Duration
 	catalogError error
@@ -204,12 +206,6 @@ func (f *fixture) stampTimes(names ...string) {
 	}
 }
 
-// moveFile moves a file of the directory to path.
-func (f *fixture) moveFile(name, path string) {
-	f.requireSuccess(os.Rename(f.getPath(name), path))
-	f.stampTimes(".")
-}
-
 func (f *fixture) readText(name string) string {
 	content, err := os.ReadFile(f.getPath(name))
 	f.requireSuccess(err)
@@ -260,7 +256,10 @@ func (f *fixture) requireSaved(duration time.Duration, expected string, isCovere
 	if saved := strings.Join(f.saved, " "); saved != expected || f.through.After(saleTime) != isCovered {
 		f.Fatalf("saved %q and claimed until %s, expected %q and covered: %t", saved, f.through, expected, isCovered)
 	}
-	f.saved = nil
+	if count := len(f.refundGapTimes) - f.checkedRefundGapCount; count > 0 && !strings.Contains(expected, "gap") {
+		f.Fatalf("saved %d gaps for an unknown refund, expected only %q", count, expected)
+	}
+	f.saved, f.checkedRefundGapCount = nil, len(f.refundGapTimes)
 }
 
 // runFixture starts no watcher.
