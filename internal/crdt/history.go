@@ -12,13 +12,9 @@ import (
 // IsOtherHistory reports whether live, whose version is higher, cannot descend from saved. Within one history the epoch
 // never falls, and the start of the recording never rises.
 func IsOtherHistory(saved, live *wire.Summary) bool {
-	return live.GetEpoch() < saved.GetEpoch() || BeginsLater(live, saved)
-}
-
-// BeginsLater reports whether the recording of live lacks the start of that of saved.
-func BeginsLater(live, saved *wire.Summary) bool {
 	since := saved.GetRecordingSince()
-	return since != 0 && (live.GetRecordingSince() == 0 || live.GetRecordingSince() > since)
+	return live.GetEpoch() < saved.GetEpoch() ||
+		since != 0 && (live.GetRecordingSince() == 0 || live.GetRecordingSince() > since)
 }
 
 // DeletesDay reports whether delta, the reply to manifest, empties one of its days. A store is asked by manifest once

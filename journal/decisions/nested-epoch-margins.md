@@ -20,9 +20,10 @@ The distance had two jobs: to mark a state as doubtful, and to number the next v
 
 - Versions must stay below 2^53, so a chain has about 300 restores instead of 3,000, and fewer from old backups, as before.
 - A ready replica that has missed all of a store's versions, or all since a loss, cannot tell a restarted holder from an old disk while the other holder is silent. The store then waits for its gateway.
+- A former replica's unacked first write of a writer for which no reported member holds a claim makes the store wait for its gateway.
 - A former replica's copy after a total loss makes the store unavailable, where it was missing.
 
 ## What remains
 
 - The margins bound only the numbering. If the gateway is lost too, its successor's versions can fall after over nine majority losses since the backup, or after a second loss whose survivor has missed every version since the first. The successor's whole history is flagged. As for [starts](versions-after-a-restore.md), the inputs of the restore are the same for any count.
-- A new gateway that writes after a total loss gives the replicas a current state. A former replica's earlier history with a higher epoch replaced it on real processes, so that now needs a promise too. A member's own old disk [still does](../bugs/old-disk-replaces-a-new-gateways-history.md).
+- A new gateway that writes after a total loss gives the replicas a current state. A former replica's earlier history with a higher epoch replaced it on real processes, so [that now needs a promise too](../bugs/former-replica-replaces-a-replayed-history.md). A member's own old disk [still does](../bugs/old-disk-replaces-a-new-gateways-history.md).

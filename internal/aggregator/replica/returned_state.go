@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
@@ -35,23 +37,45 @@ func (sh *shard) hasMajorityOfBoth(set quorum.Set) bool {
 	return set.HasMajorityOf(sh.Current) && set.HasMajorityOf(sh.Next)
 }
 
-// predatesHistory reports whether summary is a former replica's, from before the history that a new gateway has begun
-// on empty replicas. That gateway reuses epochs, so the earlier state can have the higher head.
-func (s *store) predatesHistory(summary *wire.Summary) bool {
-	return s.isBehindFormer() && !s.isBehind() && summary.GetWriter() != s.summary.GetWriter() &&
-		crdt.BeginsLater(s.summary, summary)
+// expireMissedPromise resets entry.wasEmpty if this replica has only missed the end of a loss: a ready member has a
+// current state that follows store.startPromiseEpoch with no further loss between them.
+func (n *Node) expireMissedPromise(s *store) {
+	if s.startPromiseEpoch == 0 || !s.local.wasEmpty {
+		return
+	}
+	successors := s.selectEntries(func(e *entry) bool {
+		epoch := max(e.head.Epoch, n.catalog.Stores[s.code].AcceptedEpoch)
+		return e.isReady && !n.showsRestore(s, e.head.Epoch, e.promise) &&
+			epoch >= s.startPromiseEpoch && !crdt.IsRestored(s.startPromiseEpoch, epoch)
+	})
+	if successors != 0 {
+		n.updateLocalEntry(s, func(e *entry) { e.wasEmpty = false })
+	}
 }
 
-// defersRepair reports whether R8 keeps a ready replica from applying delta yet, and starts the promise if it can.
+// isForeignState reports whether summary is a former replica's that no member has, of a writer that is neither that of
+// the local state nor a member's claimant. A new gateway on empty replicas reuses epochs, so a state from before that
+// loss can have the higher head.
+func (s *store) isForeignState(summary *wire.Summary) bool {
+	head, writer := crdt.GetHead(summary), summary.GetWriter()
+	isFormer := slices.ContainsFunc(s.formers, func(former formerState) bool {
+		return s.needsFormerState(former) && !former.head.Less(head)
+	})
+	return isFormer && s.summary != nil && writer != s.summary.Writer && s.findSkippedMove() == 0 &&
+		s.selectEntries(func(e *entry) bool { return !e.head.Less(head) || writer != 0 && e.promise.Claimant == writer }) == 0
+}
+
+// defersRepair reports whether R8 keeps a replica from applying delta yet, and starts the promise if it can.
 func (n *Node) defersRepair(s *store, delta *wire.Delta) bool {
-	summary := delta.GetSummary()
-	if !s.local.isReady || s.shard.hasSoleReplica() ||
-		!n.lacksCurrentState(s, summary.GetEpoch()) && !s.predatesHistory(summary) ||
+	sh, summary := s.shard, delta.GetSummary()
+	isLacking := s.local.isReady && n.lacksCurrentState(s, summary.GetEpoch())
+	if sh.hasSoleReplica() || !isLacking && !s.isForeignState(summary) ||
 		crdt.CheckOrder(s.local.head, delta) != nil || n.showsRestore(s, summary.GetEpoch(), s.local.promise) ||
 		IsFinal(summary, &n.catalog.Stores[s.code]) {
 		return false
 	}
-	if !n.expectsReport() { // A ready member that has the state may still report.
+	// A member that has the state may still report.
+	if !n.expectsReport() && (isLacking || sh.hasMajorityOfBoth(sh.selectReported()|sh.lost) || s.hasMergedRequired()) {
 		n.saveLossPromise(s, summary.GetEpoch())
 	}
 	return true

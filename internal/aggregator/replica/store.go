@@ -68,6 +68,8 @@ type store struct {
 	isDiverged       bool
 	// lossProbeID is the first probe sent after a majority loss was suspected, or 0.
 	lossProbeID uint64
+	// startPromiseEpoch is the epoch of the promise on the disk if that alone has set entry.wasEmpty, or 0.
+	startPromiseEpoch uint64
 	forkState
 }
 
@@ -124,6 +126,7 @@ func (n *Node) advanceStore(s *store) {
 	}
 	n.updateRepairDeadline(s)
 	if !s.local.isReady {
+		n.expireMissedPromise(s)
 		n.recoverStore(s)
 	}
 	n.expireSkippedMove(s)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/internal/knownbug"
 )
@@ -34,6 +35,32 @@ func TestRestoreOfOneNodeAtATimeKeepsARetiredStoreAvailable(t *testing.T) {
 			retired.requireDaySales(0)
 		})
 	}
+}
+
+// See journal/bugs/survivor-lacks-a-retired-stores-final-mark.md.
+func TestSurvivorOfARestoreKeepsARetiredStoreAvailable(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the survivor has restored_store_count 1`) {
+		return
+	}
+	f, retired := startTradingStore(t, getTime(1, 7))
+	backups := newBackupDirectory(f)
+	retired.Kill()
+	f.runClusterCommand("revoke", "--store", retired.ID)
+	backups.createBackup()
+	f.loseMajority()
+	retired.requireUnavailable()
+	backups.restoreAggregators(f.Aggregators[1:]...)
+	var status struct {
+		RestoredStoreCount int `json:"restored_store_count"`
+	}
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		status.RestoredStoreCount = 0
+		f.requireNoError(f.callEndpoint(f.Aggregators[0].Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status))
+		if status.RestoredStoreCount == 0 {
+			return
+		}
+	}
+	t.Fatalf("the survivor has restored_store_count %d, expected 0", status.RestoredStoreCount)
 }
 
 // startMajorityOnEmptyDisks starts all aggregators but the first on empty disks.
