@@ -4,7 +4,8 @@ Release 0.5.0 (`35c90a62`) alternated with a commit of 0.6.0 on an otherwise idl
 0.5.0 ran first in each pair, and no run was discarded as a warm-up. Every run is listed in order, and times are in ms unless marked.
 
 - In the storm, each median of 0.6.0 is within the range of 0.5.0. One run had a page p99 of 212, twice the worst of 0.5.0.
-- The gateway ingests 3% slower, and its peak memory in a burst is about 7 MB higher.
+- With confirmed requests, its median page takes 1 to 7% longer.
+- The gateway ingested 3% slower at first, and 4 to 11% slower after the later fixes.
 - **One of three failover runs of 0.6.0 failed**, with a flagged day. Its [cause](../bugs/disk-loss-after-first-reply-moves-lane-start.md) was found later.
 
 ## The storm: `35c90a62` and `376a7f8f`
@@ -103,9 +104,26 @@ The day was 110 baskets below the tills, which equals the baskets posted late. S
 A seed fixes the faults, but not how the processes interleave. To get logs, that seed ran five more times on 2 cores of a loaded machine: twice at `88d3dd30`, and three times at `7a54a52d`.
 None had an inexact day. A later run [reproduced it](../bugs/disk-loss-after-first-reply-moves-lane-start.md), with logs.
 
+## The gateway after the later fixes: `35c90a62` and `efd4c747`
+
+`storesum bench gateway` alone, with a wait for the host's cores under 0.2 s in each run.
+
+| | 0.5.0 | `efd4c747` |
+|---|---|---|
+| `ingest_per_second` | 182,379, 177,754, 186,421 | 166,891, 158,923, 178,480 |
+| `transactions_per_second` | 93,740, 90,163, 96,440 | 80,421, 78,639, 85,388 |
+| CPU for a transaction, µs | 17.0, 17.7, 16.6 | 19.4, 20.0, 18.2 |
+| `resident_mb` | 48.3, 50.5, 49.5 | 51.3, 51.3, 50.1 |
+| `peak_resident_mb` | 55.3, 61.3, 56.8 | 67.1, 63.1, 61.9 |
+| `burst_peak_resident_mb` | 122.1, 136.8, 129.1 | 127.3, 124.9, 118.9 |
+| `restart_ms` | 355, 354, 352 | 359, 349, 350 |
+| `single_p99_ms` | 1.32, 1.43, 1.30 | 1.44, 1.47, 1.38 |
+
+In each pair, ingest is 4 to 11% slower, and 11 to 14% with the folding. The burst's peak no longer differs. No profile says which fix costs that time.
+
 ## Not measured
 
-- The speed of any later commit. The fixes after `376a7f8f` include one to the scanners' memory reservations, which is on a page's path, and those after `88d3dd30` change the gateway again.
+- The speed of any later commit.
 - The cost of each fix by itself. [Catalog confirmation](catalog-confirmation.md) has its own runs.
 - The highest page rate, 2,400 stores, other mixes and faults, sites, and separate machines.
 - `bench store-failover` with its default of 200 faults, `bench day-close` with other identified shares, and `bench categories`.
