@@ -1,7 +1,7 @@
 # Second reading of the final test changes for 0.6.0
 
 This continues [the second part](second-reading-of-later-tests-for-0.6.0.md). I am a second reader (a model), and wrote none of the changes.
-I read the diff of existing tests, models and checkers from 9ed89b7d to 38faf6cb. A verdict is from reading unless it names a run.
+I read the diff of existing tests, models and checkers from 9ed89b7d to 872e0a20. A verdict is from reading unless it names a run.
 Six inputs that had left their tests, or were excused, still fail. Five give false flags, and one accepts a revoked user's token.
 
 ## Lighter, and an open bug lost its test
