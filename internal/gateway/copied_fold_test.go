@@ -245,3 +245,60 @@ func TestCopyWithLanesFoldsNoHourAgain(t *testing.T) {
 	s.requireCentralFootfall(160)
 	lostFold{testStore: s.testStore}.requireNoCellOfLostHours()
 }
+
+// 0.5.0 leaves no mark at its stop.
+func TestCopyWithoutAMarkFoldsNoHourAgain(t *testing.T) {
+	if knownbug.ExpectFailure(t, "is a second fold of its hour") {
+		return
+	}
+	s := newStoppedCopy(t)
+	delete(s.files, stoppedMarkName)
+	s.replaceDisk(s.files) // The original runs on.
+	s.advanceTo(12*time.Hour + 10*time.Minute)
+	s.central = newTestStore(t).central
+	s.startOnFileCopy(s.files)
+	s.syncAfterClaims(0)
+	s.requireNoSecondFold(120)
+}
+
+func TestCopyOfAnOfflineRestoredCopyFoldsNoHourAgain(t *testing.T) {
+	if knownbug.ExpectFailure(t, "is a second fold of its hour") {
+		return
+	}
+	s := newStoppedCopy(t)
+	s.replaceDisk(s.files) // The original runs on.
+	s.advanceTo(12*time.Hour + 10*time.Minute)
+	s.central = newTestStore(t).central
+	s.startOnFileCopy(s.files)
+	s.tradeOffline()
+	s.config.ManualTime = s.clock.now
+	s.useDisk(s.disk.CopyFiles())
+	s.disk.SetCreationTime(2) // That of the first copy is 1.
+	s.requireNoError(s.tryOpen())
+	s.syncAfterClaims(0)
+	s.requireNoSecondFold(150)
+}
+
+// failClaim passes the grant of epoch to SaveEpoch while one write fails.
+func (s *testStore) failClaim(epoch uint64) {
+	s.t.Helper()
+	s.disk.FailWrites(s.disk.GetWriteCount()+1, s.disk.GetWriteCount()+1)
+	if s.SaveEpoch(epoch, 0) == nil {
+		s.t.Fatalf("SaveEpoch(%d) has succeeded, expected a failed write", epoch)
+	}
+}
+
+func TestMoveAfterAnUnsavedClaimIsNoGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, "gateway_replaced") {
+		return
+	}
+	s := newStoppedCopy(t)
+	s.requireNoError(s.tryOpen())
+	savedEpoch, err := s.GetEpoch()
+	s.requireNoError(err)
+	s.failClaim(savedEpoch + 1)
+	s.requireNoError(s.Close())
+	s.startOnFileCopy(s.disk.CopyFiles())
+	s.syncAfterClaims(1)
+	s.requireGaps("")
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/tools/simulate"
@@ -189,5 +190,19 @@ func TestRefusedDirectPostThatALaneDeliversIsExact(t *testing.T) {
 		s.reportUntil(4*oneDay, s.a, s.b)
 		s.requireGaps("")
 		s.requireUnverifiedDays("")
+	}
+}
+
+func TestTakeoverFromAFailingDiskFlagsAFailedDirectPost(t *testing.T) {
+	if knownbug.ExpectFailure(t, "is exact without the failed return") {
+		return
+	}
+	s := newSyncedLaneStore(t)
+	s.reportUntil(directPostTime+30*time.Minute, s.a, s.b)
+	s.failDirectPost(newReturn("return", firstLaneSaleID, directPostTime, 100))
+	s.takeOverAt(directPostTime + 40*time.Minute)
+	s.reportUntil(3*oneDay, s.a, s.b)
+	if !s.isFlagged(0) {
+		t.Error("day 0 is exact without the failed return")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // The sale arrives within the late window, so without the settle it would leave with the day's reserve.
@@ -72,5 +73,29 @@ func TestIdleReleaseWithholdsASaleThatFollowsAnEarlyClose(t *testing.T) {
 			s.settle()
 			s.requireCentralFootfall(62)
 		})
+	}
+}
+
+func TestIdleReleaseAfterATakeoverWithholdsASaleThatFollowsAnEarlyClose(t *testing.T) {
+	if knownbug.ExpectFailure(t, "has published the late basket alone") {
+		return
+	}
+	s := newLaneStore(t)
+	s.tradeInBothLanes(18 * time.Hour)
+	s.tradeInBothLanes(20 * time.Hour)
+	s.reportUntil(oneDay+10*time.Minute, s.a, s.b)
+	_, err := s.CloseDay(getTestDay(0), ControlTotals{}, CloseOptions{})
+	s.requireNoError(err)
+	s.syncAsNewProcess()
+	s.requireCentralFootfall(80)
+	before := s.sumCentral(cell.ViewPartition)
+	s.reportUntil(oneDay+20*time.Minute, s.a, s.b)
+	s.sendThrough(s.a, newSale("late", 23*time.Hour+50*time.Minute, 777))
+	s.takeOverAt(oneDay + 30*time.Minute)
+	s.reportUntil(oneDay+time.Hour, s.a, s.b)
+	s.reportUntil(3*oneDay, s.a, s.b)
+	s.syncAsNewProcess()
+	if after := s.sumCentral(cell.ViewPartition); after != before {
+		t.Errorf("the idle release has published the late basket alone: the totals are %+v, expected %+v", after, before)
 	}
 }
