@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -289,9 +290,6 @@ func (s *testStore) failClaim(epoch uint64) {
 }
 
 func TestMoveAfterAnUnsavedClaimIsNoGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, "gateway_replaced") {
-		return
-	}
 	s := newStoppedCopy(t)
 	s.requireNoError(s.tryOpen())
 	savedEpoch, err := s.GetEpoch()
@@ -301,4 +299,40 @@ func TestMoveAfterAnUnsavedClaimIsNoGap(t *testing.T) {
 	s.startOnFileCopy(s.disk.CopyFiles())
 	s.syncAfterClaims(1)
 	s.requireGaps("")
+}
+
+// Unsaved claims and restarts precede and follow a move. Only a claim of the original makes it a copy.
+func TestRandomUnsavedClaimsHideNoClaimOfTheOriginal(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := newStoppedCopy(t)
+		s.requireNoError(s.tryOpen())
+		savedEpoch, err := s.GetEpoch()
+		s.requireNoError(err)
+		var claimCount uint64
+		injectFaults := func() {
+			for range random.IntN(4) {
+				switch random.IntN(3) {
+				case 0:
+					s.requireNoError(s.Close())
+					s.requireNoError(s.tryOpen())
+				default:
+					claimCount++
+					s.failClaim(savedEpoch + claimCount)
+				}
+			}
+		}
+		injectFaults()
+		s.requireNoError(s.Close())
+		s.startOnFileCopy(s.disk.CopyFiles())
+		expectedGaps := ""
+		if seed%2 == 1 {
+			claimCount, expectedGaps = claimCount+1, "gateway_replaced 0..0"
+		}
+		injectFaults()
+		s.syncAfterClaims(claimCount)
+		if gaps := s.formatGaps(); gaps != expectedGaps {
+			t.Errorf("seed %d: the gaps are %q, expected %q", seed, gaps, expectedGaps)
+		}
+	}
 }

@@ -74,6 +74,8 @@ type session struct {
 	hasFailedDaysFile                      bool
 	// hasOwnMark and hasCopiedMark describe the file runningMarkName, and hasMovedMark the file stoppedMarkName.
 	hasOwnMark, hasCopiedMark, hasMovedMark bool
+	// unsavedClaim is zero unless the directory has its file.
+	unsavedClaim unsavedClaim
 	// rebuildCount counts the rebuilds that damage has caused in this process, and lastDamage is the last cause.
 	rebuildCount int
 	lastDamage   error
@@ -108,7 +110,7 @@ func Open(config Config) (*Gateway, error) {
 		verdictSecret: config.VerdictSecret,
 	}}
 	g.setCatalog(config.Catalog)
-	if err := errors.Join(g.readRunningMark(), g.readFailedDays()); err != nil {
+	if err := errors.Join(g.readRunningMark(), g.readFailedDays(), g.readUnsavedClaim()); err != nil {
 		return nil, err
 	}
 	if config.Rebuild {

@@ -137,11 +137,10 @@ func (e *engine) treatMoveAsCopy() {
 	}
 }
 
-// quarantineAtClaim precedes the saving of the granted epoch. Each process claims an epoch before its first push, so
-// the original of a moved directory has sent nothing if that epoch is the next one. Without an adoption, nothing shows
-// that the aggregators have kept the announcements of a copy's original.
+// quarantineAtClaim precedes the saving of the granted epoch. Without an adoption, nothing shows that the aggregators
+// have kept the announcements of a copy's original.
 func (e *engine) quarantineAtClaim(epoch uint64) error {
-	if epoch > e.state.Epoch+1 {
+	if e.mayFollowOriginal(epoch) {
 		e.treatMoveAsCopy()
 	}
 	awaitsQuarantine := e.state.AwaitsQuarantine

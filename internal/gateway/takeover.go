@@ -20,7 +20,11 @@ func (g *Gateway) GetEpoch() (epoch uint64, err error) {
 
 // SaveEpoch implements uplink.EpochStore.
 func (g *Gateway) SaveEpoch(epoch, writer uint64) error {
+	var claim unsavedClaim
 	_, err := g.updateState(func(e *engine) error {
+		if !e.mayFollowOriginal(epoch) { // Otherwise the next claim needs the same evidence.
+			claim = unsavedClaim{savedEpoch: e.state.Epoch, grantedEpoch: epoch}
+		}
 		if e.state.Epoch == 0 && e.store.HasUnsyncedLoss { // No restore has preceded this first claim.
 			e.listFirstDayAsLost()
 		}
@@ -35,9 +39,13 @@ func (g *Gateway) SaveEpoch(epoch, writer uint64) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if err != nil {
-		g.hasClaimed = false
+		g.hasClaimed, claim = false, cmp.Or(claim, g.unsavedClaim)
 	} else {
-		g.startLogEnd = nil
+		g.startLogEnd, claim = nil, unsavedClaim{}
+	}
+	if err := g.setUnsavedClaim(claim); err != nil {
+		g.logger.Warn("updating the file of the unsaved claim failed; a move of the data directory before the next "+
+			"saved claim can list a gap", "epoch", epoch, "error", err)
 	}
 	return err
 }

@@ -6,6 +6,12 @@
 
 **Cause.** `quarantineAtClaim` attributes every skipped epoch to the original of a copy, including one of the directory's own claim.
 
-**Open. Proposed fix:** if `SaveEpoch` fails, write the granted epoch into the running mark, whose block is allocated, and count skipped epochs from it.
+**Fix.** If `SaveEpoch` fails, it creates the empty file `unsaved-claim-SAVED-GRANTED`, which needs no data block. Skipped epochs count from that grant. A grant that itself shows a claim of the original is not noted, so the next claim has the same evidence.
 
-**Test.** `gateway.TestMoveAfterAnUnsavedClaimIsNoGap`, marked.
+**Failed attempt.** Overwriting the running mark with the two epochs passed the tester's script, but failed `TestFailureAtEveryWrite`: a plain restart became a gap, probably because a torn mark counts as a copy.
+
+**Rejected,** by reading. Deleting the mark at a stop after a failed claim would hide a backup of that stop.
+
+**Cost.** One directory entry and fsync per unsaved grant. A move is still a gap, by the documented rule, if the grant never reached `SaveEpoch` (a crash, or a failed `Rebase` after a grant that was not unanimous), or if the disk refuses an empty file too.
+
+**Tests.** `gateway.TestMoveAfterAnUnsavedClaimIsNoGap`, `gateway.TestRandomUnsavedClaimsHideNoClaimOfTheOriginal`.
