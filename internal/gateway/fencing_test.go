@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/uplink"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -125,5 +126,48 @@ func TestIdleFencedGatewayDoesNotReportTheCurrentDay(t *testing.T) {
 	s.requireNoError(err)
 	if days := crdt.ToDayRange(request.GetFencedDays()); days.Last >= getTestDay(2) {
 		t.Errorf("the fenced days are %v, expected none from %v on", days, getTestDay(2))
+	}
+}
+
+// The clone records the return before it adopts the central state, and is fenced at its first push. The operator then
+// replays and closes only the reported days.
+func TestLateReturnOfAFencedCloneIsCountedOrFlagged(t *testing.T) {
+	if knownbug.ExpectFailure(t, "lacks the clone's return, and has no flag") {
+		return
+	}
+	const returnOffset, currentOffset, returnCents = 1, 4, 30
+	const cloneTime = currentOffset*oneDay + 12*time.Hour
+	s := newTestStore(t)
+	journal := s.tradeDays(0, currentOffset-1)
+	s.syncCentral()
+	cloneFiles := s.disk.CopyFiles()
+	s.advanceTo(cloneTime)
+	s.syncCentral()
+
+	clone := newTestStore(t)
+	clone.advanceTo(cloneTime)
+	clone.central, clone.epoch = s.central, s.epoch
+	clone.replaceDisk(cloneFiles)
+	clone.advanceTo(cloneTime)
+	cloneJournal := append(newSales("clone", 20, cloneTime),
+		newReturn("late", journal[20*returnOffset].ID, returnOffset*oneDay+15*time.Hour, returnCents))
+	clone.send(cloneJournal...)
+	request, err := clone.fenceAfterRestore().PollRequest()
+	s.requireNoError(err)
+	reported := request.GetFencedDays()
+	s.requireNoError(s.ReportSecondGateway(&wire.Conflict{Number: 1, First: reported.First, Last: reported.Last}))
+
+	s.advanceTo((currentOffset+1)*oneDay + 7*time.Hour)
+	for _, transaction := range cloneJournal {
+		if crdt.ToDayRange(reported).Contains(cell.GetDay(transaction.Time)) {
+			s.send(transaction)
+		}
+	}
+	s.closeWithCounts(append(journal, cloneJournal...), int(cell.Day(reported.First)-getTestDay(0)), currentOffset)
+	s.settle()
+	s.syncCentral()
+	if cents := s.sumCentralDay(returnOffset)[cell.RefundCents]; cents != returnCents && !s.isFlagged(returnOffset) {
+		t.Errorf("day %d lacks the clone's return, and has no flag: refund_cents is %d, expected %d; the fenced days are %v",
+			returnOffset, cents, returnCents, crdt.ToDayRange(reported))
 	}
 }

@@ -19,13 +19,18 @@ All were in the checker's model. No `answer` check failed.
 
 The first two changes add a procedure, and keep the requirement. The next two accept outcomes that failed before, and the last omits an input.
 
-## An open alarm
+## The alarm of seed 3223
 
 In seed 3223, `unverified` failed at the store that clears its gaps. After a clone was fenced, 14 to 18 February were flagged, and then verified without new totals of their own.
 
 They had been replayed and closed with totals just before, after an old disk. The clone reported its dates, 4 to 11 March, and the totals from 19 February on agreed.
 `flagPossiblyLost` makes only the reported dates unproven, and has not changed since f0f84a76. So the gateway ended the flags on the later days' evidence, while the checker requires each day's own.
-No check of figures failed, including that of an unflagged day's refunds by sale date. The checker's model is probably too strict here. That is not shown, and neither side was changed.
+No check of figures failed, including that of an unflagged day's refunds by sale date. The first guess was that the checker's model is too strict. That guess was wrong.
+
+In this history the five days lacked nothing. The last of the 704 transactions that are dated on them or name one of theirs is of 25 February, before the old disk, the replay and the clone.
+The workload's sales are at most 3 days late, and its returns name sales of the last 8 days. But the clone had adopted the central state before it was fenced, and such a clone
+[omits the day of a late refund](../bugs/fenced-clone-omits-a-late-refund.md) that it recorded before the adoption. With one dated 16 February, that day would be wrong without a flag.
+So the product is wrong, and the checker is unchanged. A fix of the report alone would leave this alarm.
 
 ## Not changed in the product
 
@@ -67,7 +72,7 @@ Each had `--faults 150`. After the first three, up to three ran at a time on 9 c
 | 520b33e3 | 1 to 5 | 3220 `--doubts` | 161 | 47,612 | Passed, with a replay |
 | 520b33e3 | 1 to 5 | 3221 `--doubts --sites` | 169 | 25,234 | Passed |
 | 7b6b9980 | 1 to 5 | 3222 `--doubts` | 173 | 37,599 | Passed, with a replay |
-| 7b6b9980 | 1 to 5 | 3223 `--doubts --repair` | 177 | 75,866 | The open alarm above. Its replay ended every gap. |
+| 7b6b9980 | 1 to 5 | 3223 `--doubts --repair` | 177 | 75,866 | [Its own alarm](#the-alarm-of-seed-3223). Its replay ended every gap. |
 
 From 192ec480 on, the product also had [the fix of a range's end](../bugs/closed-store-delays-end-of-range.md).
 
