@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/storesum/storesum/internal/knownbug"
@@ -15,5 +17,47 @@ func TestExportOfTwoStoresThatTradeInTurnIsRecorded(t *testing.T) {
 		f.startWithStoreColumn()
 		f.appendText("export", "Store,"+header+formatStoreRow("Main", 1, 1)+formatStoreRow("North", 2, 2))
 		f.requireSaved(2*idleTimeout, "1:100", true)
+	})
+}
+
+// formatStoreExport expands each STORE,LANE,TIME of records to a receipt of 100 cents, numbered from 1.
+func formatStoreExport(records string) string {
+	text := "Store," + header
+	for index, record := range strings.Fields(records) {
+		fields := strings.Split(record, ",")
+		text += fmt.Sprintf("%s,%s,%d,2026-01-13 %s:07,milk,1,1.00\n", fields[0], fields[1], index+1, fields[2])
+	}
+	return text
+}
+
+func TestExportOfConcurrentStoresIsRecordedInAnyOrder(t *testing.T) {
+	if knownbug.ExpectFailure(t, `claimed until .* covered: true`) {
+		return
+	}
+	for _, c := range []struct{ order, records, expected string }{
+		{"newest first", "Main,1,15:00 Main,1,09:00 North,1,15:01 North,1,12:00", "1:100 2:100"},
+		{"by lane", "Main,1,09:30 Main,1,15:00 Main,2,09:00 North,1,09:20 North,1,12:00", "1:100 2-20260113-3:100 2:100"},
+		{"by time", "Main,2,09:00 North,2,09:01 North,1,12:00 Main,1,15:00", "2-20260113-1:100 4:100"},
+	} {
+		t.Run(c.order, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				f.startWithStoreColumn()
+				f.appendText("export", formatStoreExport(c.records))
+				f.requireSaved(2*idleTimeout, c.expected, true)
+			})
+		})
+	}
+}
+
+func TestChangedStoreValueOfOneLaneInANewJournalIsNoticed(t *testing.T) {
+	if knownbug.ExpectFailure(t, `saved "3:100" and claimed until .*, expected "3:100" and covered: false`) {
+		return
+	}
+	runFixture(t, func(f *fixture) {
+		f.startWithStoreColumn()
+		f.appendText("first", formatStoreExport("Main,1,09:00 Main,2,09:01"))
+		f.requireSaved(2*idleTimeout, "1:100 2-20260113-2:100", true)
+		f.appendText("second", formatStoreExport("Main,1,09:00 Centre,2,14:01 Main,1,14:02 Centre,2,14:03"))
+		f.requireSaved(2*idleTimeout, "3:100", false)
 	})
 }
