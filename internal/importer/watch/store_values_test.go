@@ -31,9 +31,6 @@ func formatStoreExport(records string) string {
 }
 
 func TestExportOfConcurrentStoresIsRecordedInAnyOrder(t *testing.T) {
-	if knownbug.ExpectFailure(t, `claimed until .* covered: true`) {
-		return
-	}
 	for _, c := range []struct{ order, records, expected string }{
 		{"newest first", "Main,1,15:00 Main,1,09:00 North,1,15:01 North,1,12:00", "1:100 2:100"},
 		{"by lane", "Main,1,09:30 Main,1,15:00 Main,2,09:00 North,1,09:20 North,1,12:00", "1:100 2-20260113-3:100 2:100"},
@@ -44,6 +41,22 @@ func TestExportOfConcurrentStoresIsRecordedInAnyOrder(t *testing.T) {
 				f.startWithStoreColumn()
 				f.appendText("export", formatStoreExport(c.records))
 				f.requireSaved(2*idleTimeout, c.expected, true)
+			})
+		})
+	}
+}
+
+func TestChangedStoreValueIsNoticedInAnUnorderedFile(t *testing.T) {
+	for _, c := range []struct{ name, records, expected string }{
+		{"by lane", "Main,1,15:00 Main,2,09:00 Centre,2,12:00 Centre,2,13:00", "2-20260113-2:100 1:100"},
+		{"late own time", "Main,1,09:00 Main,1,15:00 Main,1,10:00 Centre,1,11:00 Centre,1,12:00", "1:100 2:100 3:100"},
+		{"early new time", "Main,1,12:00 Centre,1,13:00 Centre,1,09:00", "1:100"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				f.startWithStoreColumn()
+				f.appendText("export", formatStoreExport(c.records))
+				f.requireSaved(2*idleTimeout, c.expected, false)
 			})
 		})
 	}
