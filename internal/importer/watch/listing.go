@@ -48,7 +48,7 @@ func (w *Watcher) applyListing(current listing) {
 			continue
 		}
 		if !listed.isPresent && listed.handle == nil && current.isInterrupted {
-			w.noteMissingJournal(file, lastSeenAt)
+			file.missingName = w.noteMissingJournal(file, lastSeenAt)
 		}
 		file.isInterrupted = current.isInterrupted || file.isInterrupted && !file.Unread.isEmpty()
 		w.markers.addMarkers(file.Markers, file)
@@ -80,6 +80,9 @@ func (w *Watcher) endUnknownTime(now time.Time) {
 		for _, open := range [...]*period{&file.Unread, &file.Pending, &file.Unreadable, &file.Suspected} {
 			file.isChanged = extendPeriod(open) || file.isChanged
 		}
+	}
+	if missing := &w.state.Missing; missing.Names != "" { // The losses of those journals now end at now.
+		missing.FlaggedAt = cmp.Or(missing.FlaggedAt, now)
 	}
 	w.state.StoreTime = period{}.include(assumed, now).First
 }

@@ -66,6 +66,9 @@ type loss struct {
 	minSize int64
 	// owner, unless it is nil, is a file that does not count as a copy.
 	owner *watchedFile
+	// missingName, unless it is "", is that of a missing journal. A copy of its receipts shows that it was compressed or
+	// replaced, and not moved.
+	missingName string
 }
 
 // markerIndex has the markers of the files and losses by key.
@@ -129,8 +132,8 @@ func (f *watchedFile) mayBeCopyOf(originalName string) bool {
 // loseContent accounts for the content of file, which last had status, and vanished in file.Unread.
 func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool) {
 	lost := loss{
-		period: file.Pending.join(file.Unreadable), foundAt: time.Now(), markers: file.Markers,
-		reason: status.Name + " was truncated, rewritten or removed, and no file has a copy of its end",
+		period: file.Pending.join(file.Unreadable), markers: file.Markers, missingName: file.missingName,
+		reason: status.Name + " was truncated, rewritten or removed, and no file has a copy of its end", foundAt: time.Now(),
 	}
 	if !wasRead || !file.Unreadable.isEmpty() {
 		lost.minSize = status.Size
@@ -143,7 +146,7 @@ func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool
 		lost.period = lost.include(file.Unread.First.Add(-exportLag))
 	}
 	if len(lost.markers) == 0 {
-		lost.markers = []*marker{newStatusMarker(status)}
+		lost.markers, lost.missingName = []*marker{newStatusMarker(status)}, ""
 	}
 	w.markers.addMarkers(lost.markers, nil)
 	if !lost.isEmpty() {
@@ -260,6 +263,7 @@ func (w *Watcher) settleLosses() error {
 	for _, lost := range w.losses {
 		switch age := time.Since(lost.foundAt); {
 		case areCopied(lost.markers, lost.foundAt.Add(-copyDelay), lost.minSize):
+			w.state.Missing.removeNames(func(name string) bool { return name == lost.missingName })
 		case age < rotationDelay || age < copyDelay && time.Since(idleSince) < rotationDelay,
 			age < dayEndMargin && isReading:
 			waiting = append(waiting, lost)

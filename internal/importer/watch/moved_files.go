@@ -122,7 +122,7 @@ func (f *watchedFile) isAbandoned(listedFiles map[fileID]listedFile) bool {
 type missingJournals struct {
 	// Names has a slash after each name, which keeps directoryState comparable.
 	Names string `json:"names"`
-	// FlaggedAt is a store time of the last day that is a gap.
+	// FlaggedAt is a store time of the last day that is a gap. It is zero until the time of their loss is known.
 	FlaggedAt time.Time `json:"flagged_at"`
 }
 
@@ -141,47 +141,70 @@ func (m *missingJournals) removeNames(hasSuccessor func(name string) bool) {
 }
 
 // noteMissingJournal precedes the loss of file, which the listing at lastSeenAt had. A till that wrote it at once, and
-// has not touched it since, does not have it open.
-func (w *Watcher) noteMissingJournal(file *watchedFile, lastSeenAt time.Time) {
+// has not touched it since, does not have it open. It returns the name that it has added, or "".
+func (w *Watcher) noteMissingJournal(file *watchedFile, lastSeenAt time.Time) (addedName string) {
 	mayBeJournal := file.IsJournal || file.Status.Size > 0 && !file.HasReadError
 	if !mayBeJournal || !file.IsAppended && lastSeenAt.Sub(file.WrittenAt) >= dayEndMargin {
-		return
+		return ""
 	}
 	for _, other := range w.files {
 		if other.Status.Name == file.Status.Name && other.IsJournal && other.WrittenAt.After(file.WrittenAt) {
-			return
+			return ""
 		}
 	}
 	missing := &w.state.Missing
-	missing.FlaggedAt, w.missingFoundAt = cmp.Or(missing.FlaggedAt, w.state.StoreTime), w.listedAt
-	if !strings.Contains("/"+missing.Names, "/"+file.Status.Name+"/") {
-		missing.Names += file.Status.Name + "/"
+	w.missingFoundAt = w.listedAt
+	if !w.state.IsTimeUnknown {
+		missing.FlaggedAt = cmp.Or(missing.FlaggedAt, w.state.StoreTime)
 	}
+	if strings.Contains("/"+missing.Names, "/"+file.Status.Name+"/") {
+		return ""
+	}
+	missing.Names += file.Status.Name + "/"
+	return file.Status.Name
 }
 
-// serialPattern matches a date or a serial number in a name, and digitPattern any digit.
-var serialPattern, digitPattern = regexp.MustCompile(`\d{3}`), regexp.MustCompile(`\d`)
+var (
+	// serialPattern matches a date or a serial number in a name, and digitPattern any digit.
+	serialPattern, digitPattern = regexp.MustCompile(`\d{3}`), regexp.MustCompile(`\d`)
+	// firstWordPattern captures the letters that start a name, unless a date or a hexadecimal id does.
+	firstWordPattern    = regexp.MustCompile(`^(?:[[:xdigit:]]{8}|(\pL*))`)
+	alphanumericPattern = regexp.MustCompile(`[\pL\d]`)
+)
 
-// noteSuccessor follows the read of a receipt of file. A till that names its files by date or number does not keep one
-// open, so a new name succeeds those, unless it is that of another journal's copy.
+// isSameSeries reports whether one till can have given both names. They differ only in digits. A date or a serial
+// number can come with a month's name or a random id, so such a name shares only its first word and its punctuation.
+func isSameSeries(name, laterName string) bool {
+	getSeries := func(name string) string {
+		return firstWordPattern.FindStringSubmatch(name)[1] + alphanumericPattern.ReplaceAllString(name, "")
+	}
+	return digitPattern.ReplaceAllString(name, "") == digitPattern.ReplaceAllString(laterName, "") ||
+		serialPattern.MatchString(name) && getSeries(name) == getSeries(laterName)
+}
+
+// noteSuccessor follows the read of a receipt of file. A new name succeeds those of its series, unless it is that of
+// another journal's copy.
 func (w *Watcher) noteSuccessor(file *watchedFile) {
 	if w.state.Missing.Names == "" {
 		return
 	}
 	isNew := !file.namedAt.IsZero() && !file.namedAt.Before(w.missingFoundAt)
 	for _, other := range w.files {
-		isNew = isNew && (other == file || !file.mayBeCopyOf(other.Status.Name))
+		isNew = isNew && (other == file || !other.IsJournal || !file.mayBeCopyOf(other.Status.Name))
 	}
+	flaggedAt := w.state.Missing.FlaggedAt
 	w.state.Missing.removeNames(func(name string) bool {
-		return name == file.Status.Name || isNew && (serialPattern.MatchString(name) ||
-			digitPattern.ReplaceAllString(name, "") == digitPattern.ReplaceAllString(file.Status.Name, ""))
+		return name == file.Status.Name || isNew && isSameSeries(name, file.Status.Name)
 	})
+	if !flaggedAt.Equal(w.state.Missing.FlaggedAt) { // Under an unchecked clock, days can have begun since flaggedAt.
+		w.deferGap(period{}.include(w.state.StoreTime), "a journal was missing until "+file.Status.Name+" had a receipt")
+	}
 }
 
 // flagMissingJournals adds a loss for the days that have begun while a journal is missing.
 func (w *Watcher) flagMissingJournals() {
 	missing, calendar := &w.state.Missing, w.Options.Catalog.Stores[0].Calendar
-	if missing.Names == "" {
+	if missing.FlaggedAt.IsZero() {
 		return
 	}
 	day, _ := calendar.GetSlot(missing.FlaggedAt)

@@ -124,6 +124,8 @@ type watchedFile struct {
 	filledAt, nextReadAt time.Time
 	// namedAt is when it was first listed, if no other file had its name then.
 	namedAt time.Time
+	// missingName is the name that its loss has added to directoryState.Missing, or "".
+	missingName string
 	// headerlessWriteAt is the WrittenAt of the last change that followed a truncation before any record was read.
 	headerlessWriteAt time.Time
 	// idleTime preceded the first change since that read. isInterrupted is set if the lister has missed time since.
