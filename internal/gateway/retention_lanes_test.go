@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -238,5 +239,31 @@ func TestDeletedIDsBeyondTheLimitFlagTheirDays(t *testing.T) {
 	s.reportUntil(8*oneDay+8*time.Hour, s.a, s.b)
 	if !s.isFlagged(0) {
 		t.Errorf("day 0 is exact without the refund; the gaps are %q", s.formatGaps())
+	}
+}
+
+// The sale's void on day 3 has refunded what the return left, so the void of that return changes day 3.
+func TestLateVoidOfADeletedReturnFlagsTheVoidOfItsSaleWithoutIDs(t *testing.T) {
+	if knownbug.ExpectFailure(t, `hasIDs=false: day 3 is exact`) {
+		return
+	}
+	const voidTime = 4*oneDay + 10*time.Hour
+	for _, hasIDs := range []bool{true, false} {
+		s := newSyncedLaneStore(t)
+		s.setCorrectionWindow(4)
+		s.sendThrough(s.a, newReturn("return", firstLaneSaleID, oneDay+10*time.Hour, 40))
+		s.tradeDays(2, 3)
+		s.sendThrough(s.a, newVoid("sale-void", firstLaneSaleID, 3*oneDay+10*time.Hour))
+		s.tradeInBothLanes(voidTime - 2*time.Hour)
+		s.tradeInLaneA(4, 6)
+		s.requireDeleted("return")
+		if !hasIDs { // As after an upgrade or a rebuild.
+			s.engine.state.Lanes.Losses.DeletedIDs = deletedIDs{}
+		}
+		s.confirmInRelay(s.b, s.b, voidTime, newVoid("void", "return", voidTime))
+		s.reportUntil(6*oneDay+15*time.Hour, s.a, s.b)
+		if !s.isFlagged(3) {
+			t.Fatalf("hasIDs=%t: day 3 is exact with too small a refund; the gaps are %q", hasIDs, s.formatGaps())
+		}
 	}
 }

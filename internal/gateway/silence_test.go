@@ -10,6 +10,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -204,5 +205,50 @@ func TestLateUploadEndsAnAdoptedSilenceOnlyIfItFillsIt(t *testing.T) {
 			tradeDay(11)
 			s.requireGaps("")
 		})
+	}
+}
+
+// Hour 11 usually has 40 returns and no sale. The cells of the reference days have no footfall for it.
+func TestTakeoverKeepsTheSilenceOfAnHourOfReturns(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 9 is exact without its returns`) {
+		return
+	}
+	const outageDay = 9
+	s := newLaneStore(t)
+	s.setLanes(chain.Lane{ID: "a", From: new(getTestDay(9))}, chain.Lane{ID: "b", From: new(getTestDay(9))})
+	tradeDay := func(day time.Duration) {
+		var lines []simulate.Transaction
+		for minute := 10 * time.Hour; minute < 13*time.Hour; minute += time.Minute {
+			instant := day*oneDay + minute
+			line := newSale(instant.String(), instant, 100)
+			if minute.Truncate(time.Hour) == 11*time.Hour {
+				line = newReturn(line.ID, (instant - time.Hour).String(), instant, 50)
+			}
+			line.Shopper = line.ID
+			if line.OriginalID == "" || day != outageDay && minute%(3*time.Minute) != 0 {
+				lines = append(lines, line)
+			}
+		}
+		s.clock.now = testStart.Add(day*oneDay + 13*time.Hour)
+		if day < outageDay {
+			_, err := s.Ingest(encodeLines(t, lines), false)
+			s.requireNoError(err)
+		} else {
+			s.confirmInRelay(s.a, s.a, day*oneDay+13*time.Hour, lines...)
+		}
+		s.reportUntil(day*oneDay+19*time.Hour, s.a, s.b)
+		s.syncCentral()
+	}
+	for day := range time.Duration(outageDay + 1) {
+		tradeDay(day)
+	}
+	if gaps := s.formatGaps(); gaps != "no_transactions 9..9" {
+		t.Fatalf("the gaps before the takeover are %q, expected the silence of day 9", gaps)
+	}
+	s.takeOverAt(outageDay*oneDay + 20*time.Hour)
+	tradeDay(10)
+	tradeDay(11)
+	if !s.isFlagged(outageDay) {
+		t.Error("day 9 is exact without its returns")
 	}
 }

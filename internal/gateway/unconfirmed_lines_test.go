@@ -82,3 +82,25 @@ func TestReplayWithoutEstimatesFlagsAResolvedRejection(t *testing.T) {
 		t.Errorf("day 3 is exact with %d cents, expected 4000 or a flag", cents)
 	}
 }
+
+// A gateway of 0.5.0 has rejected 12 lines of day 5 and left no mark. Their outbox is upgraded, so it sends estimates.
+func TestReplayFlagsAResolvedRejectionOfAnOpenDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 5 is exact with 5200 cents`) {
+		return
+	}
+	s := newLaneStoreWithWindow(t, 4)
+	s.tradeDays(0, 5)
+	s.a.lines = slices.Insert(s.a.lines, len(s.a.lines)-20, newSales("resolved", 12, 5*oneDay+9*time.Hour)...)
+	for _, line := range s.a.lines {
+		s.a.confirmations = append(s.a.confirmations, lane.Confirmation{Time: line.Time.Unix(), IsEstimate: true})
+	}
+	s.takeOverAt(5*oneDay + 12*time.Hour)
+	for day := 6 * oneDay; day <= 7*oneDay; day += oneDay {
+		s.confirmInRelay(s.a, s.a, day+9*time.Hour, newSales(day.String(), 20, day+9*time.Hour)...)
+		s.reportUntil(day+11*time.Hour, s.a, s.b)
+		s.syncCentral()
+	}
+	if cents := s.sumCentralDay(5)[cell.SalesCents]; cents != 4000 && !s.isFlagged(5) {
+		t.Errorf("day 5 is exact with %d cents, expected 4000 or a flag", cents)
+	}
+}

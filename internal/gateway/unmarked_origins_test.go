@@ -216,3 +216,21 @@ func TestDateWithinTheFirstUnknownIDNarrowsTheFlaggedDays(t *testing.T) {
 	s.settle()
 	s.requireFlaggedDays(4, 1, 4)
 }
+
+// The till's ids are a counter of ten digits, whose first eight happen to be the date on day 4.
+func TestCounterThatResemblesADateFlagsTheDayOfItsSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is exact without the return`) {
+		return
+	}
+	const idFormat, instant = "%s%02d", 4*oneDay + time.Hour
+	s := newStoreWithOrigin(t, originImport)
+	for number := range 20 {
+		s.send(newSale(formatReceiptID(idFormat, 4, number), instant, 100))
+	}
+	s.send(newReturn("return", formatReceiptID(idFormat, 3, 50), instant, 100)) // 50 receipts earlier, on day 1.
+	s.advanceTo(5*oneDay + 8*time.Hour)
+	s.settle()
+	if !s.isFlagged(1) {
+		t.Error("day 1 is exact without the return")
+	}
+}

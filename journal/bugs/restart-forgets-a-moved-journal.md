@@ -14,7 +14,7 @@ A file that is not found is a loss if it has grown since it left or has an empty
 **Cost.** Up to 256 more records in the outbox's state.
 
 **A move during the downtime.** If the file moved to another directory while the relay was down, only the downtime was a gap. A till that goes on writing to it gives the same listings as one that has stopped selling. That is no ordinary day, so a second developer (a model) flagged both: each day is a gap until a file of that name has a receipt, or a new one if the name had a date or number.
-It applies to a file that was seen to grow, or was written in the last hour before the downtime. A retired till's journal that is deleted during a downtime needs a successor by hand, which the log says. Another till's new file also passes for the successor of a dated name.
+It applies to a file that was seen to grow, or was written in the last hour before the downtime. A retired till's journal that is deleted during a downtime needs a successor by hand, which the log says. The new file [must now be of the same series](any-file-succeeded-a-numbered-journal.md).
 Searching other directories for the inode was not built: it needs a bound, and beyond that the same rule.
 
 **Tests.** `watch.TestRestartFollowsAMovedFileThatItsTillStillWrites`, the others of `moved_files_test.go`, and the steps "append to held file" and "move open file away" of the random histories.

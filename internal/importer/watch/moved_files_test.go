@@ -135,3 +135,23 @@ func TestEachDayIsAGapUntilAMissingJournalHasASuccessor(t *testing.T) {
 		})
 	}
 }
+
+func TestNewFileOfAnotherTillIsNoSuccessorOfADatedJournal(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendText("front-20260113.jsonl", formatLines(1))
+		handle, err := os.OpenFile(f.getPath("front-20260113.jsonl"), os.O_WRONLY|os.O_APPEND, 0)
+		f.requireSuccess(err)
+		defer handle.Close()
+		f.startWatcher()
+		f.requireSaved(0, "1:100", true)
+		f.stop()
+		f.archiveFile("front-20260113.jsonl")
+		f.startWatcher()
+		f.requireGaps(3*rotationDelay, -1, 0)
+		f.appendText("bakery-20260113.jsonl", formatLines(2))
+		f.requireGaps(3*rotationDelay, -1, 0)
+		f.clockLead.Store(int64(oneDay))
+		f.writeLines(handle, 3)
+		f.requireGaps(3*rotationDelay, -1, 0, 1)
+	})
+}

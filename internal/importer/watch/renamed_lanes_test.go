@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 const linkedMappingText = "shopper_id: none\ntime_zone: UTC\nwrites_equal_rows: true\ncolumns: {lane: Lane, " +
@@ -119,6 +121,26 @@ func TestLaneWithTheFormerNameOfAnotherSavesNoReceiptAgain(t *testing.T) {
 			f.appendText("second", "2,9,2026-01-13 15:50:07,milk,1,1.00,void,1,2,2026-01-13\n")
 			f.requireGaps(2*idleTimeout, 0)
 			f.requireRefundGapLine()
+		})
+	}
+}
+
+// The last receipt of an export is pending until idleTimeout has passed.
+func TestLaneRenamedBesideAPendingReceiptSavesNoReceiptAgain(t *testing.T) {
+	if knownbug.ExpectFailure(t, `delay=2s: saved 7 receipts without a gap`) {
+		return
+	}
+	for _, delay := range []time.Duration{2 * idleTimeout, 2 * pollInterval} {
+		runFixture(t, func(f *fixture) {
+			f.appendText("first", header+formatRows(1, 2, 3, 4))
+			f.startWatcher()
+			f.requireGaps(delay)
+			f.writeText("second", header+formatLaneRows("POS01", 4, 5, 6))
+			(&history{fixture: f}).sleep(3 * idleTimeout)
+			f.stop()
+			if !slices.Contains(f.saved, "gap") && len(f.saved) != 6 {
+				t.Errorf("delay=%s: saved %d receipts without a gap, expected 6: %q", delay, len(f.saved), f.saved)
+			}
 		})
 	}
 }
