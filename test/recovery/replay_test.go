@@ -96,6 +96,7 @@ func newReplayRunner(seed uint64, trace io.Writer) *replayRunner {
 		}
 	}
 	r.catalog = r.catalog.Clone()
+	r.catalog.Stores[0].Lanes = slices.Clone(r.catalog.Stores[0].Lanes) // All histories share the original.
 	r.catalog.Stores[0].Lanes[earlyLaneIndex].From = new(toDate(maxDay))
 	return r
 }
