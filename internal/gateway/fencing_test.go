@@ -8,7 +8,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -132,9 +131,6 @@ func TestIdleFencedGatewayDoesNotReportTheCurrentDay(t *testing.T) {
 // The clone records the return before it adopts the central state, and is fenced at its first push. The operator then
 // replays and closes only the reported days.
 func TestLateReturnOfAFencedCloneIsCountedOrFlagged(t *testing.T) {
-	if knownbug.ExpectFailure(t, "lacks the clone's return, and has no flag") {
-		return
-	}
 	const returnOffset, currentOffset, returnCents = 1, 4, 30
 	const cloneTime = currentOffset*oneDay + 12*time.Hour
 	s := newTestStore(t)

@@ -232,7 +232,9 @@ func (g *Gateway) ReportSecondGateway(conflict *wire.Conflict) error {
 	_, err := g.updateState(func(e *engine) error {
 		if !proto.Equal(conflict, e.builder.adoptedConflict) {
 			e.builder.adoptedConflict = proto.CloneOf(conflict)
-			return e.markPossiblyLost(daySet{crdt.ToDayRange(conflict)}, wire.Gap_SECOND_GATEWAY)
+			days := crdt.ToDayRange(conflict)
+			e.markWindowUnproven(days.First) // The report can omit a backdated refund.
+			return e.markPossiblyLost(daySet{days}, wire.Gap_SECOND_GATEWAY)
 		}
 		return nil
 	})

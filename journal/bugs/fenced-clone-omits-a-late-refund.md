@@ -1,4 +1,4 @@
-# A fenced clone omits the day of a late refund (open)
+# A fenced clone omits the day of a late refund
 
 - **Found by** an independent tester (a model), while explaining the fault checker's [seed 3223](../decisions/fault-checker-operator.md#the-alarm-of-seed-3223).
 - **Symptom.** A clone records a return that is dated on an earlier, released day. It then adopts the central state, and is fenced at its first push.
@@ -10,7 +10,7 @@
   - `ReportSecondGateway` makes only the reported days unproven. The earlier days need no evidence of their own.
 - **Scope.** In a throwaway test, the report also omitted an unlinked late return, and a late void of a sale or of a return, that preceded the adoption.
   It covered late sales, and each of these inputs after the adoption, unless a clone on an empty disk rejected it as an invalid void. That test's reference mishandled voids and late postings, so only its reported ranges are evidence.
-- **Tried,** each against the marked test alone. Either makes it pass. Neither is committed.
+- **Tried,** each against the marked test alone. Either makes it pass. The first is the **fix**, since it needs no complete report.
 
   | Change | Expected cost |
   |---|---|
@@ -18,4 +18,4 @@
   | `ListWaitingDays` always counts refunds paid. | It may add false gaps after an ordinary old disk. |
 
 - **Wrong guesses.** That the checker's model was too strict, and that a late sale would be the missing input.
-- **Test,** expected to fail. `gateway.TestLateReturnOfAFencedCloneIsCountedOrFlagged`. It passes if the return arrives after the adoption.
+- **Test.** `gateway.TestLateReturnOfAFencedCloneIsCountedOrFlagged` fails without the fix.
