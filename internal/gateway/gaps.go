@@ -47,8 +47,6 @@ type coverageState struct {
 	Activity   activity `json:"activity,omitempty"`
 	// AdoptedActivity is the part of Activity that the log lacks. A replayed transaction replaces one of those.
 	AdoptedActivity activity `json:"adopted_activity,omitempty"`
-	// AdoptedFoldedCounts has the footfall without an hour of each adopted day that can be a replayed day's reference.
-	AdoptedFoldedCounts map[cell.Day]int `json:"adopted_folded_counts,omitempty"`
 	// Intervals lacks the days that were adopted, or that an earlier release recorded.
 	Intervals map[cell.Day]*busyIntervals `json:"intervals,omitempty"`
 	// ExplainedDays are no gap for their silence: the store closed them with control totals, the operator cleared them,
@@ -178,23 +176,17 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 	}
 	// Older days are neither replayed by a lane, nor references of a current day.
 	maxReplayedDayCount := max(e.getDay(e.clock.now.Unix())-e.getReplayStart(), maxReferenceDayCount*cell.DaysPerWeek)
-	e.state.AdoptedActivity, e.state.AdoptedFoldedCounts = activity{}, map[cell.Day]int{}
+	e.state.AdoptedActivity = activity{}
 	for _, info := range days {
 		cells, err := e.cells.ReadDay(info.Day)
 		if err != nil {
 			return err
 		}
 		var footfalls hourlyCounts
-		var foldedCount int
 		for _, c := range cells {
 			if c.View == cell.ViewPartition && c.Slot != cell.NoSlot {
 				footfalls[c.Slot%cell.HoursPerDay] += int(c.Values[cell.Footfall])
-			} else if c.View == cell.ViewPartition {
-				foldedCount += int(c.Values[cell.Footfall])
 			}
-		}
-		if days[len(days)-1].Day-info.Day <= maxReplayedDayCount+maxReferenceDayCount*cell.DaysPerWeek {
-			e.state.AdoptedFoldedCounts[info.Day] = foldedCount
 		}
 		counts := e.state.Activity.getCounts(info.Day)
 		var unlogged hourlyCounts

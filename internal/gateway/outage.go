@@ -33,10 +33,8 @@ func (e *engine) markInterval(r *link.Record) {
 }
 
 // hasUnalignedOutage reports whether day has 60 minutes or more without a transaction that cover no whole hour, and in
-// which its reference days usually have minUsualCount, by estimateCount.
-func (e *engine) hasUnalignedOutage(
-	day cell.Day, history *tradingHistory, estimateCount func(day cell.Day, hour cell.Slot, mask uint16) int,
-) bool {
+// which its reference days usually have minUsualCount.
+func (e *engine) hasUnalignedOutage(day cell.Day, history *tradingHistory) bool {
 	busy := e.state.Intervals[day]
 	if busy == nil || history.transactionCount < minUsualCount {
 		return false
@@ -54,7 +52,7 @@ func (e *engine) hasUnalignedOutage(
 		var sums []int
 		for _, reference := range history.listReferenceDays(day) {
 			sums = append(sums,
-				estimateCount(reference, first, ^uint16(0)<<start)+estimateCount(reference, second, 1<<end-1))
+				e.estimateCount(reference, first, ^uint16(0)<<start)+e.estimateCount(reference, second, 1<<end-1))
 		}
 		slices.Sort(sums)
 		if sums[len(sums)/2] >= minUsualCount {

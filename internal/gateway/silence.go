@@ -127,7 +127,7 @@ func (e *engine) classifySilence() (gapDays, closureDays daySet) {
 
 // selectReplayedSilence returns those of adoptedDays that findSilentDays can decide as the lost gateway would have: the
 // lanes have replayed the day, and each reference day of its run, whose cells lack the minutes and the folded hours.
-// No reference is needed for a day that only the tills' own lanes cover, or for a run whose silence has been filled.
+// A day that only the tills' own lanes cover needs no reference.
 func (e *engine) selectReplayedSilence(adoptedDays daySet) (replayed daySet) {
 	coveredDays, isProven := adoptedDays.intersect(e.state.Lanes.CoveredDays), e.state.Recovery.IsProven
 	if len(coveredDays) == 0 {
@@ -135,7 +135,7 @@ func (e *engine) selectReplayedSilence(adoptedDays daySet) (replayed daySet) {
 	}
 	history, activeDays := tradingHistory{activity: e.state.Activity}, slices.Sorted(maps.Keys(e.state.Activity))
 	for _, run := range adoptedDays {
-		runDays, isComparable, maxUsualCount := daySet{run}, true, 0
+		runDays, isComparable := daySet{run}, true
 		for day := range runDays.iterateDays {
 			for ; len(activeDays) > 0 && activeDays[0] < day; activeDays = activeDays[1:] {
 				e.addReferenceDay(&history, activeDays[0])
@@ -143,41 +143,14 @@ func (e *engine) selectReplayedSilence(adoptedDays daySet) (replayed daySet) {
 			for _, reference := range history.listReferenceDays(day) {
 				isComparable = isComparable && isProven(reference)
 			}
-			maxUsualCount += e.boundSilentCount(day, &history)
 		}
-		isFilled := maxUsualCount < minUsualCount/2 // The other half allows for refunds, which have no footfall.
 		for day := range runDays.intersect(coveredDays).iterateDays {
-			if isProven(day) && (isComparable || isFilled || !e.hasRelay(day)) {
+			if isProven(day) && (isComparable || !e.hasRelay(day)) {
 				replayed.add(day, day)
 			}
 		}
 	}
 	return replayed
-}
-
-// boundSilentCount returns the most sales that a reference day can have had in the time in which the log has no
-// transaction of day, or minUsualCount if that is unknown. Adopted cells have no minutes, so any 60 silent ones count.
-func (e *engine) boundSilentCount(day cell.Day, history *tradingHistory) (maxCount int) {
-	busy, references := e.state.Intervals[day], history.listReferenceDays(day)
-	assumeBusy := func(cell.Day, cell.Slot, uint16) int { return minUsualCount }
-	if busy == nil || history.transactionCount < minUsualCount || e.hasUnalignedOutage(day, history, assumeBusy) {
-		return minUsualCount
-	}
-	for _, reference := range references {
-		count, isKnown := e.state.AdoptedFoldedCounts[reference]
-		if e.state.Recovery.IsProven(reference) && e.state.Intervals[reference] != nil {
-			count = 0
-		} else if !isKnown {
-			return minUsualCount
-		}
-		for hour, hourCount := range e.state.Activity[reference] {
-			if busy[hour] == 0 {
-				count += hourCount
-			}
-		}
-		maxCount = max(maxCount, count)
-	}
-	return maxCount
 }
 
 // findSilentDays returns the days of the silent runs, before the released-through time, in which the store usually has
@@ -225,7 +198,7 @@ func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays dayS
 				}
 			}
 			extendRun(day)
-			if e.hasUnalignedOutage(day, &history, e.estimateCount) {
+			if e.hasUnalignedOutage(day, &history) {
 				silentDays.add(day, day)
 			}
 		}
