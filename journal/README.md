@@ -228,6 +228,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [The named sale ends the flags of an unlinked refund](decisions/remedy-of-unlinked-refunds.md)
 - [Unmarked records are judged by the series of their ids](decisions/series-of-unmarked-ids.md)
 - [Each watched byte is saved, pending or a gap, across restarts](decisions/watched-file-state.md)
+- [Only the mapping lets a watcher skip a store value](decisions/unlisted-store-values.md)
 - [Unreadable input flags the days that its refunds can change](decisions/days-of-unreadable-refunds.md)
 - [A watched line names the categories with which it was read](decisions/category-hash-of-watched-lines.md)
 

@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
@@ -66,8 +66,8 @@ type Journal struct {
 	// HasMore is set if the file continues. Otherwise HasPartialRecord is set if it ends inside a row, line or element.
 	HasMore, HasPartialRecord bool
 	IsArchive                 bool
-	// StoreChange is set if Receipts may lack records of this store under a new value. Next must then not be used.
-	StoreChange error
+	// UnlistedTimes has the time of each skipped record whose store value the mapping does not list, or the zero time.
+	UnlistedTimes []time.Time
 }
 
 // JournalState says what a till can still add to a CSV file.
@@ -138,7 +138,10 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 	if err := i.checkChainCurrency(); err != nil {
 		return journal, err
 	}
-	journal.StoreChange = p.source.CheckStoreChange()
+	for _, value := range slices.Sorted(maps.Keys(p.source.UnlistedStores)) {
+		journal.Next.UnlistedStore = cmp.Or(journal.Next.UnlistedStore, fmt.Sprintf("%.40s", value))
+		journal.UnlistedTimes = append(journal.UnlistedTimes, p.source.UnlistedStores[value]...)
+	}
 	i.rejectImplausibleDates(request.Now, false) // A gateway keeps a future receipt, and flags its stated day.
 	journal.Receipts, journal.HasPartialRecord = i.listJournalReceipts(p, request.Now), p.hasPartialRecord || w.isCut
 	if p.mayGrow || p.source.Rows != nil && request.State == JournalIdle && !request.OpenSince.IsZero() {
@@ -179,7 +182,6 @@ func parseWindow(
 			text = append([]byte("\ufeff"), text...)
 		}
 		s.File, s.IsJournal, s.HasOwnStore = bytes.NewReader(text), true, position.HasOwnStore || w.hasMore
-		s.HasOtherStore = position.HasOtherStore
 		return s, s.ReadContent(func(s *receipt.Source) error { return readExport(s, position.Format) })
 	}
 	inherits := false
@@ -199,7 +201,7 @@ func parseWindow(
 	if position.Format == "csv" && !inherits && w.startsFile() && len(p.records) > 0 {
 		position.InheritedHeader, position.HeaderLine = nil, p.records[0].Line
 	}
-	position.Header, position.HasOtherStore = p.header, position.HasOtherStore || p.source.HasOtherStore
+	position.Header = p.header
 	for _, isOwn := range p.source.StoreMatches {
 		position.HasOwnStore = position.HasOwnStore || isOwn
 	}
@@ -266,11 +268,6 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 		addReceipt(added, r.Lines)
 	}
 	return receipts
-}
-
-func getDayStart(settings *mapping.Settings, day cell.Day) time.Time {
-	start, _ := settings.Store.Calendar.GetDayBounds(day)
-	return start
 }
 
 func sortByPosition(receipts []JournalReceipt) (sorted []*JournalReceipt) {

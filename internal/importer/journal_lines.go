@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
@@ -65,4 +66,9 @@ func encodeInvalidLine(kind, cause, idSuffix, originalID string, instant time.Ti
 	}
 	line, _ := json.Marshal(transaction) // Only a year past 9999 fails.
 	return line
+}
+
+func getDayStart(settings *mapping.Settings, day cell.Day) time.Time {
+	start, _ := settings.Store.Calendar.GetDayBounds(day)
+	return start
 }

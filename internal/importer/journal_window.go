@@ -58,7 +58,8 @@ type JournalPosition struct {
 	InheritedHeader []byte `json:"inherited_header,omitzero"`
 	HasSeconds      bool   `json:"has_seconds,omitzero"`
 	HasOwnStore     bool   `json:"has_own_store,omitzero"`
-	HasOtherStore   bool   `json:"has_other_store,omitzero"`
+	// UnlistedStore is the start of a store value that the mapping does not list, once a record with one is skipped.
+	UnlistedStore string `json:"unlisted_store,omitzero"`
 }
 
 // Rewind returns the position from which to read the same content again.

@@ -8,15 +8,12 @@
 
 **First fix.** A journal was unreadable if ten or more of its receipts were all this store's, and an unlisted value then continued a lane's numbers. That missed restarted numbers and short files.
 
-**Fix.** It is unreadable while its first unlisted value begins at or after this store's last record, within 10 minutes, and no record of this store has followed on that lane. A chain's file that is ordered by store goes back in time there, and one that is ordered by time resumes. The position stays, so a corrected mapping loses nothing.
+**Second fix.** It was unreadable while its first unlisted value began at or after this store's last record, within 10 minutes, and no record of this store had followed on that lane. That missed a change in a journal that already had other stores, a change of one lane, and a value that changed back. It also failed the whole read at first, so a valid export of two stores recorded no sale, as an independent tester (a model) found.
 
-**Not chosen.** Refusing each unlisted value: a file of the whole chain is valid input.
+**Fix.** No order of records tells the two cases apart, so [the mapping must list each skipped value](../decisions/unlisted-store-values.md).
 
-**Cost.** A chain's journal that begins with this store waits for its next record. If none comes, the mapping must list that other store.
+**Also found**, by reading: the flag began on the day before the file's arrival, so skipped records of earlier days stayed exact. It now begins on the day of the earliest one in the correction window.
 
-**Regression.** The check failed the whole read, so a valid export with this store's receipts and then another's recorded no sale. An independent tester (a model) found it. This store's receipts are now saved, and the file stays unreadable.
-Its day is flagged until the mapping lists the other store: with `S2` as the store's new value, the same bytes lack sales. A relay's catalog has only its own store, so it cannot recognize the id. `watch.TestExportOfTwoStoresThatTradeInTurnIsRecorded` is marked.
+**Cost.** An export with an unlisted other store is flagged. The marked test that expected it to be exact is now a case of `watch.TestExportOfListedStoresIsRecordedInAnyOrder`, with that store listed.
 
-**Open.** In a journal that has had other stores, a changed value looks like a store that opens after this one has closed. `watch.TestChangedStoreValueInAJournalOfTheWholeChainIsNoticed` is marked.
-
-**Tests.** `watch.TestJournalThatContinuesUnderAnotherStoreValueWaitsForTheMapping`, `watch.TestOwnReceiptsBeforeAnUnlistedStoreValueAreSaved`.
+**Tests.** `watch.TestChangedStoreValueInAJournalOfTheWholeChainIsNoticed`, `watch.TestStoreValueThatChangesBackWaitsForTheMapping`, `watch.TestUnlistedStoreValueMakesGapsFromTheDayOfItsRecord`, `watch.TestOwnReceiptsBeforeAnUnlistedStoreValueAreSaved`, and the step `change store value` of the random histories.

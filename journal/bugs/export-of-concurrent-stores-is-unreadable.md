@@ -12,4 +12,6 @@
 
 **Cost.** Three times for each lane during a read. A till that changes to the new value and back now ends the check on any lane, not only on the first that changed.
 
-**Tests.** `watch.TestExportOfConcurrentStoresIsRecordedInAnyOrder`, `watch.TestChangedStoreValueIsNoticedInAnUnorderedFile`.
+**Superseded.** That check is deleted, and [the mapping must list each skipped value](../decisions/unlisted-store-values.md).
+
+**Tests.** `watch.TestExportOfListedStoresIsRecordedInAnyOrder`, `watch.TestChangedStoreValueIsNoticedInAnUnorderedFile`.

@@ -106,6 +106,7 @@ func (r *csvReader) addDamagedStoreRows() {
 		}
 		for _, row := range rows {
 			if isDamaged {
+				delete(r.UnlistedStores, value)
 				e.unassignedRows = append(e.unassignedRows, row)
 				r.Skipped.Add(receipt.Omission{Reason: receipt.ReasonOtherStore, Count: -1, AmountCents: -row.amountCents})
 			}

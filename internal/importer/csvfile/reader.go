@@ -228,14 +228,12 @@ func (r *csvReader) readLineItem() error {
 		}
 	}
 	namesStore := r.names[mapping.ColumnStore] != "" && (store != "" || isEmptyMapped) && !isErrorValue(store)
-	if namesStore && widthError == nil && r.MayChangeStore() {
-		if identity := r.getIdentity(); !identity.time.IsZero() {
-			r.NoteStoreValue(store, identity.lane, identity.time)
-		}
-	}
 	if namesStore && widthError == nil && !r.MatchStore(store) {
 		r.Skipped.AddOmission(receipt.ReasonOtherStore, r.estimateAmount())
 		r.noteOtherStore(store)
+		if r.IsJournal {
+			r.NoteSkippedStore(store, r.getIdentity().time)
+		}
 		if !r.statedStores[statedStore] {
 			r.statedStores[strings.Clone(statedStore)] = true
 		}

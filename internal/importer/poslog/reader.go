@@ -41,7 +41,6 @@ type posLogReader struct {
 
 // pendingTransaction is one <Transaction> element. The fields after line are set once it is decoded.
 type pendingTransaction struct {
-	lane       string
 	text       []byte
 	line       int
 	storeIDs   []string
@@ -140,9 +139,6 @@ func (r *posLogReader) addPending() error {
 		if p.storeIDs != nil {
 			store = p.storeIDs[max(slices.IndexFunc(p.storeIDs, r.IsOwnStore), 0)]
 		}
-		if r.MayChangeStore() && p.storeIDs != nil && p.receipts != nil && !p.receipts[0].Time.IsZero() {
-			r.NoteStoreValue(store, p.lane, p.receipts[0].Time)
-		}
 		switch {
 		case p.err != nil && r.IsJournal:
 			receipts = append(receipts, &receipt.Receipt{FileLines: []int{p.line}, Err: p.err, Lines: estimateLinks(p.text)})
@@ -150,6 +146,9 @@ func (r *posLogReader) addPending() error {
 			return fmt.Errorf("transaction at line %d: %w", p.line, p.err)
 		case p.storeIDs != nil && !r.MatchStore(store):
 			r.Skipped.AddOmission(receipt.ReasonOtherStore, p.estimatedCents)
+			for index := 0; index < len(p.storeIDs) && r.IsJournal && p.receipts != nil; index++ {
+				r.NoteSkippedStore(p.storeIDs[index], p.receipts[0].Time)
+			}
 		case p.receipts == nil:
 			r.Skipped.AddOmission(p.skipReason, p.estimatedCents)
 		default:
@@ -218,7 +217,6 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 	transaction.normalizeLinks(r.Mapping, r.DecimalCount)
 	transaction.collectUnreadLines()
 	p.storeIDs, p.skipReason = transaction.listStoreIDs(), transaction.findSkipReason(r.Mapping)
-	p.lane = strings.TrimSpace(transaction.WorkstationID)
 	var containerError error
 	if p.skipReason == reasonControl {
 		containerError = filter.checkContainers(r.Mapping)

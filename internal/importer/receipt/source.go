@@ -32,9 +32,8 @@ type Source struct {
 	HasOwnStore  bool
 	OtherStore   string
 	StoreMatches map[string]bool
-	// HasOtherStore is set for a journal that has had a record of another store, in this read or an earlier one.
-	HasOtherStore bool
-	change        storeChange
+	// UnlistedStores has the times of a journal's skipped records, by each store value that the mapping does not list.
+	UnlistedStores map[string][]time.Time
 	// DateOrder is the order in which the file's numeric dates were read, or "" if it has none.
 	DateOrder string
 	// Currencies holds the currency marks of the file's receipts, and whether each can be the import's currency.
@@ -86,12 +85,13 @@ func (s *Source) ReadFile(readContent func(*Source) error) error {
 	return s.ReadContent(readContent)
 }
 
-// ReadContent calls read, and requires a file that names stores to name this one.
+// ReadContent calls read, and requires a file that names stores to name this one. A watcher reports
+// UnlistedStores itself.
 func (s *Source) ReadContent(read func(*Source) error) error {
 	if err := read(s); err != nil {
 		return fmt.Errorf("%s: %w", s.Path, err)
 	}
-	if !s.HasOwnStore && s.OtherStore != "" {
+	if !s.HasOwnStore && s.OtherStore != "" && len(s.UnlistedStores) == 0 {
 		return fmt.Errorf("%s: no row belongs to store %[2]s; if the till calls it %[3]q, add stores: {%[3]q: %[2]s} "+
 			"to the mapping", s.Path, s.Store.ID, s.OtherStore)
 	}

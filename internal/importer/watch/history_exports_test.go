@@ -49,3 +49,18 @@ func (h *history) formatOldExport(firstNumber int) string {
 	}
 	return h.encodeText(h.csvEncoding, text)
 }
+
+// exportUnderChangedStoreValue writes an export of several days, in which some receipts have an unlisted store value.
+func (h *history) exportUnderChangedStoreValue() {
+	if h.format != "poslog" {
+		return
+	}
+	h.endReceipts()
+	text := h.prolog
+	for range 4 {
+		h.clockLead.Add(int64(h.random.IntN(2)) * int64(oneDay))
+		value := []string{h.catalog.Stores[0].ID, "Centre"}[h.random.IntN(2)]
+		text += strings.Replace(h.sellReceipt(9), "<Work", "<RetailStoreID>"+value+"</RetailStoreID><Work", 1)
+	}
+	h.writeText(h.createName(), text)
+}

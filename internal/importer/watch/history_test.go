@@ -324,6 +324,7 @@ func (h *history) runStep() {
 			step{"truncate spare", 1, h.truncateSpareJournal},
 			step{"move open file away", 1, h.moveOpenFileAway},
 			step{"export under another lane", 1, h.exportUnderAnotherLane},
+			step{"change store value", 1, h.exportUnderChangedStoreValue},
 			step{"malformed refund", 1, h.writeMalformedRefund},
 			step{"wrong clock", 1, h.rebootUnderWrongClock},
 			step{"gateway hangs", 1, func() { h.setCatalogFault(5*time.Second, nil) }},

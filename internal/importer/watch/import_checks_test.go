@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestCopyWithRoundedNumbersIsAGap(t *testing.T) {
@@ -140,13 +138,12 @@ func TestJournalThatContinuesUnderAnotherStoreValueWaitsForTheMapping(t *testing
 	for prolog, formatRecord := range formatRecords {
 		for _, c := range []struct {
 			ownCount, nextNumber, nextMinute int
-			// expected is empty if the file is ordered by store.
-			expected string
+			expected                         string
 		}{
 			{12, 33, 33, "33:100 34:100"},
 			{12, 1, 33, "1:100 2:100"},
 			{1, 22, 22, "22:100 23:100"},
-			{12, 1, 1, ""},
+			{12, 1, 1, "1:100 2:100"},
 		} {
 			runFixture(t, func(f *fixture) {
 				storeMapping := f.startWithStoreColumn()
@@ -159,35 +156,18 @@ func TestJournalThatContinuesUnderAnotherStoreValueWaitsForTheMapping(t *testing
 				for offset := range 2 {
 					f.appendText("journal", formatRecord("Centre", c.nextNumber+offset, c.nextMinute+offset))
 				}
-				f.requireSaved(2*idleTimeout, "", c.expected == "")
-				if c.expected != "" {
-					f.restartWithMapping(storeMapping + ", Centre: " + f.catalog.Stores[0].ID + "}\n")
-					f.requireSaved(2*idleTimeout, c.expected, true)
-				}
+				f.requireSaved(2*idleTimeout, "", false)
+				f.restartWithMapping(storeMapping + ", Centre: " + f.catalog.Stores[0].ID + "}\n")
+				f.requireSaved(2*idleTimeout, c.expected, true)
 			})
 		}
 	}
 }
 
-func TestJournalOfTheWholeChainWaitsOnlyForTheNextOwnRecord(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		f.startWithStoreColumn()
-		f.appendText("journal", "Store,"+header+formatStoreRow("Main", 1, 1))
-		f.requireSaved(2*idleTimeout, "1:100", true)
-		f.appendText("journal", formatStoreRow("North", 2, 2))
-		f.requireSaved(2*idleTimeout, "", false)
-		f.appendText("journal", formatStoreRow("Main", 2, 3)+formatStoreRow("South", 3, 4))
-		f.requireSaved(2*idleTimeout, "2:100", true)
-	})
-}
-
 // The file equals that of a chain in which this store has closed for the day, and another has opened.
 func TestChangedStoreValueInAJournalOfTheWholeChainIsNoticed(t *testing.T) {
-	if knownbug.ExpectFailure(t, `covered: false`) {
-		return
-	}
 	runFixture(t, func(f *fixture) {
-		f.startWithStoreColumn()
+		f.restartWithMapping(f.startWithStoreColumn() + ", North: north}\n")
 		f.appendText("journal", "Store,"+header+formatStoreRow("North", 1, 1)+formatStoreRow("Main", 1, 2))
 		f.requireSaved(2*idleTimeout, "1:100", true)
 		f.appendText("journal", formatStoreRow("Centre", 2, 3))

@@ -206,12 +206,12 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 			return err
 		}
 	}
-	err = cmp.Or(err, journal.StoreChange)
 	file.HasReadError = err != nil
 	if err != nil {
 		w.noteUnreadable(file, err)
 	} else {
 		w.noteProgress(file, journal, omitted)
+		w.noteUnlistedStore(file, journal, before.Unreadable)
 	}
 	file.readRevision, file.readState, file.isInterrupted = w.Options.Catalog.Revision, state, false
 	file.hasMore, file.isNew, file.readStatus = err == nil && journal.HasMore, false, file.Status
