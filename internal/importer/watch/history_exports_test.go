@@ -34,7 +34,11 @@ func (h *history) exportUnderAnotherLane() {
 			h.receipts, rows = append(h.receipts, sold), rows+sold.formatRecords(h.format)[0]
 		}
 	}
-	h.writeText(h.createName(), header+earlierRows+rows+h.sellReceipt(5)+h.sellReceipt(8)) // These end the repeated ones.
+	laterRows := "" // Without them, the last repeated receipts are pending.
+	if h.random.IntN(2) == 0 {
+		laterRows = h.sellReceipt(5) + h.sellReceipt(8)
+	}
+	h.writeText(h.createName(), header+earlierRows+rows+laterRows)
 	h.sleep(2 * pollInterval)
 	h.clockLead.Add(int64(2 * time.Minute))
 	rows += sellReceipts(5, extraCount)

@@ -13,6 +13,7 @@ func (w *Watcher) applyListing(current listing) {
 	lastSeenAt, latestWrittenAt := w.state.SystemTime, time.Time{}
 	w.previousListingTime, w.state.observation, w.listedAt = w.state.StoreTime, current.observation, current.listedAt
 	w.markers, w.latestTime = markerIndex{}, period{}.include(current.StoreTime, current.laneTime).Last
+	w.pendingByNumber = map[uint64][]pendingReceipt{}
 	for _, lost := range w.losses {
 		w.markers.addMarkers(lost.markers, lost.owner)
 	}
@@ -53,6 +54,7 @@ func (w *Watcher) applyListing(current listing) {
 		file.isInterrupted = current.isInterrupted || file.isInterrupted && !file.Unread.isEmpty()
 		w.markers.addMarkers(file.Markers, file)
 		w.applyStatus(file, current.files)
+		w.indexPending(file)
 	}
 	for name := range w.legacyAnnotations {
 		w.obsoleteAnnotations[name] = true

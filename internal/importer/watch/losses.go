@@ -162,7 +162,7 @@ func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool
 		file.Position, file.IsAppended, file.IsRotated = importer.JournalPosition{}, false, false
 		file.IsJournal, file.Suspected = false, period{}
 	}
-	file.problem, file.isChanged, file.isNew, file.nextReadAt = nil, true, true, time.Time{}
+	file.problem, file.pendingEntries, file.isChanged, file.isNew, file.nextReadAt = nil, nil, true, true, time.Time{}
 }
 
 // mayHaveLostUnlistedContent reports whether the file was modified, and is again as it was with previous: empty, or a

@@ -270,7 +270,7 @@ func (w *Watcher) noteUnreadable(file *watchedFile, err error) {
 	if !file.Unread.isEmpty() {
 		file.Unreadable = file.Unreadable.include(file.Unread.First.Add(-exportLag))
 	}
-	file.Pending = period{}
+	file.Pending, file.pendingEntries = period{}, nil
 }
 
 // noteProgress follows the saving of journal. The omitted receipts only identify the file's content.
@@ -286,7 +286,7 @@ func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal, omit
 	var times period
 	var last *importer.JournalReceipt
 	isCut := false
-	file.Pending = period{}
+	file.Pending, file.pendingEntries = period{}, nil
 	for index := range receipts {
 		r := &receipts[index]
 		if r.IsUndated {
@@ -307,8 +307,10 @@ func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal, omit
 		times = times.include(instant)
 		if r.MayGrow && !w.isSaved(r) {
 			file.Pending, markers = file.Pending.include(instant), append(markers, newReceiptMarker(r))
+			file.pendingEntries = append(file.pendingEntries, w.buildFingerprint(r))
 		}
 	}
+	w.indexPending(file)
 	if last != nil {
 		w.markJournal(file)
 		w.noteSuccessor(file)

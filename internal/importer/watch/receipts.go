@@ -50,6 +50,9 @@ func (w *Watcher) hashSecret(text []byte) uint64 {
 	return binary.LittleEndian.Uint64(hash.Sum(nil))
 }
 
+// hashLane does not return 0.
+func (w *Watcher) hashLane(lane string) uint32 { return uint32(w.hashSecret([]byte(lane))) | 1 }
+
 func (w *Watcher) buildFingerprint(r *importer.JournalReceipt) fingerprint {
 	content := w.hashSecret(bytes.Join(r.Lines, nil))
 	built := fingerprint{UnixTime: r.Time.Unix(), Number: content, ID: content, Content: content}
@@ -61,7 +64,7 @@ func (w *Watcher) buildFingerprint(r *importer.JournalReceipt) fingerprint {
 	built.Reading = uint32(w.mappingHash + w.Options.Catalog.Revision)
 	built.MayBeRounded = r.MayBeRounded
 	if r.Lane != "" {
-		built.Lane = uint32(w.hashSecret([]byte(r.Lane))) | 1
+		built.Lane = w.hashLane(r.Lane)
 	}
 	return built
 }
@@ -167,6 +170,7 @@ func (w *Watcher) listRenamedOriginals(r *importer.JournalReceipt) (originals []
 		if saved := w.findDated(id); saved != nil && saved.Scheme == mixedScheme {
 			originals = append(originals, *saved)
 		}
+		originals = append(originals, w.listFormerOriginals(id)...)
 		if !w.state.HasOtherSchemes {
 			continue
 		}

@@ -8,20 +8,28 @@ import (
 )
 
 func TestReturnUnderARenamedLaneFlagsASaleBeforeTheOverlap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the days \[\] are gaps, expected \[-1\]`) {
-		return
+	for _, names := range [][]string{{"POS01"}, {"POS01", "A"}} {
+		runFixture(t, func(f *fixture) {
+			f.writeText(".mapping", linkedMappingText)
+			f.appendText("first", linkedHeader+formatLinkedRows("1,9,2026-01-12 15:00:07,milk,1,1.00\n"+formatRows(1, 2)))
+			f.startWatcher()
+			f.requireGaps(2 * idleTimeout)
+			for index, name := range names { // Each export overlaps only the one before it.
+				f.appendText(name, linkedHeader+formatLinkedRows(formatLaneRows(name, 2+index, 3+index)))
+				f.requireGaps(2*idleTimeout, 0)
+			}
+			f.kill()
+			f.saved, f.lines = nil, nil
+			f.startWatcher()
+			name := names[len(names)-1]
+			f.appendText(name, formatLinkedRows(formatLaneRows(name, 9))+
+				name+",10,2026-01-13 15:49:07,milk,1,1.00,return,9,"+name+",2026-01-13\n")
+			f.requireGaps(2 * idleTimeout) // That sale has the new name.
+			f.appendText(name, name+",11,2026-01-13 15:50:07,milk,1,1.00,return,9,"+name+",2026-01-12\n")
+			f.requireGaps(2*idleTimeout, -1)
+			f.requireRefundGapLine()
+		})
 	}
-	runFixture(t, func(f *fixture) {
-		f.writeText(".mapping", linkedMappingText)
-		f.appendText("first", linkedHeader+formatLinkedRows("1,9,2026-01-12 15:00:07,milk,1,1.00\n"+formatRows(1, 2)))
-		f.startWatcher()
-		f.requireGaps(2 * idleTimeout)
-		f.appendText("second", linkedHeader+formatLinkedRows(formatLaneRows("POS01", 1, 2)))
-		f.requireGaps(2*idleTimeout, 0)
-		f.saved, f.lines = nil, nil
-		f.appendText("second", "POS01,3,2026-01-13 15:50:07,milk,1,1.00,return,9,POS01,2026-01-12\n")
-		f.requireGaps(2*idleTimeout, -1)
-	})
 }
 
 // A gap line with a new id is a new rejection at the gateway, even if the operator has resolved the earlier one.

@@ -20,10 +20,50 @@ const minRenamedCount = 3
 // laneChange has the hashes of a receipt's lane, and of the lane under which it may be saved.
 type laneChange struct{ lane, savedLane uint32 }
 
-// laneMatch is a receipt that is not saved, and has the number, time and totals of one of another lane.
+// laneMatch is a new receipt that has the number, time and totals of a saved or pending one of another lane.
 type laneMatch struct {
 	laneChange
 	receipt *importer.JournalReceipt
+}
+
+// pendingReceipt is a receipt of a file that is not saved yet, because it may grow.
+type pendingReceipt struct {
+	fingerprint
+	// index is its position in file.pendingEntries, until the next read of file.
+	file  *watchedFile
+	index int
+}
+
+// indexPending adds the pending receipts of file to w.pendingByNumber. A restart reads each file that has one.
+func (w *Watcher) indexPending(file *watchedFile) {
+	for index, entry := range file.pendingEntries {
+		w.pendingByNumber[entry.Number] = append(w.pendingByNumber[entry.Number], pendingReceipt{entry, file, index})
+	}
+}
+
+// appendPending returns saved with those of candidates that it lacks, and that are still pending.
+func appendPending(saved []fingerprint, candidates []pendingReceipt) []fingerprint {
+	for _, pending := range candidates {
+		entries := pending.file.pendingEntries
+		if pending.index < len(entries) && entries[pending.index] == pending.fingerprint &&
+			!slices.ContainsFunc(saved, func(entry fingerprint) bool { return entry.ID == pending.ID }) {
+			saved = append(saved, pending.fingerprint)
+		}
+	}
+	return saved
+}
+
+// listLaneTimes returns the times of the saved and pending receipts of lane on the UTC day.
+func (w *Watcher) listLaneTimes(lane uint32, day cell.Day) []time.Time {
+	times := w.fingerprints.listTimesByLane(lane, day)
+	for _, file := range w.files {
+		for _, entry := range file.pendingEntries {
+			if entry.Lane == lane && cell.GetDay(entry.getTime()) == day {
+				times = append(times, entry.getTime())
+			}
+		}
+	}
+	return times
 }
 
 // listLaneMatches omits the matches with a receipt that receipts has too, since those are two receipts. Its id
@@ -42,7 +82,8 @@ func (w *Watcher) listLaneMatches(receipts []importer.JournalReceipt) (matches [
 		if r.Lane == "" || r.Number == "" || r.RejectionCode != "" || len(r.Lines) == 0 {
 			continue
 		}
-		for _, saved := range w.fingerprints.listByNumber(w.hashSecret([]byte(r.Number)), r.Time) {
+		number := w.hashSecret([]byte(r.Number))
+		for _, saved := range appendPending(w.fingerprints.listByNumber(number, r.Time), w.pendingByNumber[number]) {
 			isSameTime := func(instant time.Time) bool {
 				return saved.UnixTime == instant.Unix() ||
 					(saved.LacksSeconds || r.LacksSeconds) && mapping.CanBeSameTime(saved.getTime(), instant)
@@ -75,7 +116,7 @@ func countCovered(instants, others []time.Time) (count int) {
 // Fewer than minRenamedCount count only at the start of a content that was written after their time, as an export is.
 func (w *Watcher) listRenamedReceipts(
 	file *watchedFile, receipts []importer.JournalReceipt,
-) (renamed []*importer.JournalReceipt) {
+) (renamed []laneMatch) {
 	type laneDay struct {
 		lane string
 		day  cell.Day
@@ -99,7 +140,7 @@ func (w *Watcher) listRenamedReceipts(
 	}
 	isEvident := map[laneChange]bool{}
 	for key, count := range matchCounts {
-		read, saved := readTimes[key.laneDay], w.fingerprints.listTimesByLane(key.savedLane, key.day)
+		read, saved := readTimes[key.laneDay], w.listLaneTimes(key.savedLane, key.day)
 		overlapCount := max(countCovered(read, saved), countCovered(saved, read))
 		if (count >= minRenamedCount || isExported[key]) && 2*count > min(len(read), len(saved), overlapCount) {
 			isEvident[key.laneChange] = true
@@ -107,7 +148,7 @@ func (w *Watcher) listRenamedReceipts(
 	}
 	for _, match := range matches {
 		if isEvident[match.laneChange] {
-			renamed = append(renamed, match.receipt)
+			renamed = append(renamed, match)
 		}
 	}
 	return renamed
@@ -121,18 +162,20 @@ func (w *Watcher) rejectRenamedReceipts(file *watchedFile, receipts []importer.J
 		return nil
 	}
 	var lines [][]byte
-	for _, r := range renamed {
+	for _, match := range renamed {
+		r := match.receipt
 		if day := w.roundToDays(period{r.Time, r.Time}); !isListed[day] {
 			isListed[day], lines = true, append(lines, w.encodeGaps(day, fmt.Sprint(r.ID, w.state.SystemTime))...)
 		}
 	}
+	w.stageFormerLanes(renamed)
 	if err := w.sink.SaveLines(lines); err != nil {
 		return err
 	}
-	w.Logger.Warn("a watched file makes days a gap", "file", file.Status.Name, "line", renamed[0].FileLine,
+	w.Logger.Warn("a watched file makes days a gap", "file", file.Status.Name, "line", renamed[0].receipt.FileLine,
 		"day_count", len(lines), "error", "its receipts may repeat saved ones under another name of their lane")
-	for _, r := range renamed {
-		entry := w.buildFingerprint(r)
+	for _, match := range renamed {
+		entry := w.buildFingerprint(match.receipt)
 		entry.Scheme, entry.IsSaved = mixedScheme, true
 		w.fingerprints.putEntry(entry)
 	}

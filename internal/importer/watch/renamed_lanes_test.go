@@ -4,10 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/storesum/storesum/internal/gateway/pos"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 const linkedMappingText = "shopper_id: none\ntime_zone: UTC\nwrites_equal_rows: true\ncolumns: {lane: Lane, " +
@@ -127,20 +125,24 @@ func TestLaneWithTheFormerNameOfAnotherSavesNoReceiptAgain(t *testing.T) {
 
 // The last receipt of an export is pending until idleTimeout has passed.
 func TestLaneRenamedBesideAPendingReceiptSavesNoReceiptAgain(t *testing.T) {
-	if knownbug.ExpectFailure(t, `delay=2s: saved 7 receipts without a gap`) {
-		return
-	}
-	for _, delay := range []time.Duration{2 * idleTimeout, 2 * pollInterval} {
-		runFixture(t, func(f *fixture) {
-			f.appendText("first", header+formatRows(1, 2, 3, 4))
-			f.startWatcher()
-			f.requireGaps(delay)
-			f.writeText("second", header+formatLaneRows("POS01", 4, 5, 6))
-			(&history{fixture: f}).sleep(3 * idleTimeout)
-			f.stop()
-			if !slices.Contains(f.saved, "gap") && len(f.saved) != 6 {
-				t.Errorf("delay=%s: saved %d receipts without a gap, expected 6: %q", delay, len(f.saved), f.saved)
-			}
-		})
+	for _, numbers := range [][]int{{4}, {4, 5, 6}, {1, 2, 3, 4, 5}} {
+		for _, restarts := range []bool{false, true} {
+			runFixture(t, func(f *fixture) {
+				f.appendText("first", header+formatRows(1, 2, 3, 4))
+				f.startWatcher()
+				f.requireGaps(2 * pollInterval)
+				if restarts {
+					f.kill()
+				}
+				f.writeText("second", header+formatLaneRows("POS01", numbers...))
+				if restarts {
+					f.startWatcher()
+				}
+				f.requireGaps(3*idleTimeout, 0)
+				if receiptCount := slices.Max(numbers); len(f.saved) != receiptCount+1 {
+					t.Errorf("saved %q, expected each of %d receipts once, and one gap", f.saved, receiptCount)
+				}
+			})
+		}
 	}
 }

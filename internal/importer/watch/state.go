@@ -136,6 +136,8 @@ type watchedFile struct {
 	// lacksAnnotation is set for the archived files beyond maxArchivedCount.
 	lacksAnnotation bool
 	problem         error
+	// pendingEntries has the fingerprints that the pending receipts would have.
+	pendingEntries []fingerprint
 	// The annotation lacks a change if isChanged is set, or one that can wait if isDeferred is.
 	isChanged, isDeferred bool
 }
@@ -146,6 +148,7 @@ func (f *watchedFile) getAnnotationName() string { return recordPrefix + f.id.St
 func (w *Watcher) loadState() (isNew bool) {
 	annotations := w.sink.GetAnnotations()
 	isNew = json.Unmarshal(annotations[directoryAnnotation], &w.state) != nil
+	_ = json.Unmarshal(annotations[formerLanesAnnotation], &w.formerLanes) // It is absent until a lane is renamed.
 	w.savedState = w.state
 	w.state.HasOtherSchemes = w.state.HasOtherSchemes || !isNew && w.state.Scheme != w.scheme
 	w.state.Scheme, w.lister.observation = w.scheme, w.state.observation

@@ -84,6 +84,8 @@ type Watcher struct {
 	files                         map[fileID]*watchedFile
 	losses                        []loss
 	markers                       markerIndex
+	pendingByNumber               map[uint64][]pendingReceipt
+	formerLanes                   []formerLane
 	formerContents                []formerContent
 	legacyAnnotations             map[string][]byte
 	obsoleteAnnotations           map[string]bool
