@@ -36,11 +36,6 @@ func getAmountsKey(r *link.Record) amountsKey {
 
 // IngestDerived is Ingest for transactions whose ids an import has derived.
 func (g *Gateway) IngestDerived(lines []pos.Line, isHistory bool) (IngestReport, error) {
-	if isHistory {
-		if err := g.prepareHistory(lines); err != nil {
-			return IngestReport{}, err
-		}
-	}
 	own := &batch{lines: lines, isHistory: isHistory, hasDerivedIDs: true}
 	err := g.saveBatch(own)
 	return own.report, err

@@ -273,17 +273,15 @@ var errNotCommitted = refusal.New(refusal.Unavailable, "the batch was not saved;
 // Ingest records lines and returns once they are durable. Concurrent calls share one fsync.
 // With isHistory, transactions older than the correction window are accepted.
 func (g *Gateway) Ingest(lines []pos.Line, isHistory bool) (IngestReport, error) {
-	if isHistory {
-		if err := g.prepareHistory(lines); err != nil {
-			return IngestReport{}, err
-		}
-	}
 	own := &batch{lines: lines, isHistory: isHistory}
 	err := g.saveBatch(own)
 	return own.report, err
 }
 
 func (g *Gateway) saveBatch(own *batch) error {
+	if err := g.prepareHistory(own); err != nil {
+		return err
+	}
 	own.err, own.preparer = errNotCommitted, g.preparer.Load()
 	own.prepared = own.preparer.prepareLines(own.lines)
 	g.queueMutex.Lock()
@@ -309,7 +307,7 @@ func (g *Gateway) commitQueue(own *batch) (hasBacklog bool) {
 	g.queue = nil
 	g.queueMutex.Unlock()
 	group = slices.DeleteFunc(group, func(member *batch) bool {
-		if err := g.checkLaneID(member); err != nil {
+		if err := cmp.Or(g.checkLaneID(member), g.checkAnnouncement(member)); err != nil {
 			member.err, member.isDone = err, true
 		}
 		member.laneRefusal = g.checkDirectPost(member)

@@ -38,6 +38,8 @@ type IngestReport struct {
 type batch struct {
 	lines     []pos.Line
 	isHistory bool
+	// announcedDays must be among laneState.AnnouncedDays when the batch is saved.
+	announcedDays daySet
 	// hasDerivedIDs is set if an import has derived the ids of the lines.
 	hasDerivedIDs bool
 	// prepared is nil, or aligned with lines.

@@ -40,7 +40,9 @@ type laneState struct {
 	// ClearedThrough has, for each day that was cleared before its end, the time that was released by then, in Unix
 	// seconds. The lanes must report the rest of that day.
 	ClearedThrough map[cell.Day]int64 `json:"cleared_through,omitempty"`
-	// MarkVersion is the first version with every mark of a source outside the lanes.
+	// AnnouncedDays precede the correction window, and are unverified because history is about to change them.
+	AnnouncedDays daySet `json:"announced_days,omitempty"`
+	// MarkVersion is the first version with every mark of a source outside the lanes, and with all AnnouncedDays.
 	MarkVersion uint64 `json:"mark_version,omitempty"`
 	// Inherited has the doubts that the outboxes have from other gateways, until this one has claimed an epoch.
 	Inherited []doubts `json:"inherited,omitempty"`
@@ -107,6 +109,7 @@ func (e *engine) refreshLaneCoverage() {
 	gaps, through := &e.builder.gaps, e.builder.releasedThrough
 	e.state.Lanes.Edits.MissingDays.removeAll(e.state.VerifiedDays)
 	gaps[wire.Gap_MISSING_LANE] = slices.Clone(e.state.Lanes.Edits.MissingDays)
+	e.endAnnouncements()
 	if len(e.store.Lanes) == 0 || e.builder.recordingSince == 0 {
 		return
 	}

@@ -120,6 +120,7 @@ func (e *engine) encodeOwnDoubts() string {
 		current.Epoch = e.state.Epoch
 	}
 	if encodeDoubts(current) != encodeDoubts(e.lastDoubts) ||
+		len(e.state.Lanes.AnnouncedDays) > 0 && current.Version <= e.state.Lanes.MarkVersion ||
 		len(e.rejected.unlistedPostDays)+len(e.state.Lanes.UnexpectedDays) > 0 {
 		current.Version = e.getNextVersion()
 	}
@@ -136,7 +137,7 @@ func (e *engine) refreshUnackedOutsideDays() {
 	unacked := e.builder.listUnreleasedDays()
 	unacked.add(min(e.findFirstUnackedDay(), e.getDay(e.builder.releasedThrough)), cell.MaxDay)
 	if e.ackedVersion < e.state.Lanes.MarkVersion { // An import's flag can precede any change of its day's cells.
-		unacked.addAll(e.state.UnverifiedDays)
+		unacked.addAll(slices.Concat(e.state.UnverifiedDays, e.state.Lanes.AnnouncedDays))
 	}
 	e.unackedOutsideDays = e.unackedOutsideDays.intersect(unacked)
 }

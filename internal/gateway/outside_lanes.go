@@ -46,21 +46,22 @@ func newOutsideCaveat(days daySet) caveatDays {
 	return caveatDays{privacy.Caveat{Kind: wire.Caveat_OUTSIDE_LANES}, days}
 }
 
-// prepareHistory marks the days with lanes on which lines have a new transaction. It returns ErrMarkNotCopied until
-// the mark would outlast this disk. The mark is a commit of its own, since a batch that is saved during a release
-// writes no checkpoint.
-func (g *Gateway) prepareHistory(lines []pos.Line) error {
-	if len(g.GetCatalog().Stores[0].Lanes) == 0 {
+// prepareHistory marks the days with lanes on which own, if it is history, has a new transaction. It returns
+// ErrMarkNotCopied until the mark would outlast this disk. The mark is a commit of its own, since a batch that is saved
+// during a release writes no checkpoint.
+func (g *Gateway) prepareHistory(own *batch) error {
+	if !own.isHistory || len(g.GetCatalog().Stores[0].Lanes) == 0 {
 		return nil
 	}
 	isCopied := true
 	_, err := g.updateState(func(e *engine) error {
-		days, err := e.findNewLaneDays(lines)
+		days, err := e.findNewLaneDays(own.lines)
 		if err != nil || len(days) == 0 {
 			return err
 		}
 		e.markOutsideLanes(days)
-		isCopied = e.isMarkCopied(days)
+		own.announcedDays = e.announceHistory(days)
+		isCopied = e.isMarkCopied(days) && e.isAnnouncementCopied(own.announcedDays)
 		return e.refreshCaveats()
 	})
 	if err == nil && !isCopied {

@@ -3,12 +3,12 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -139,10 +139,52 @@ func TestTakeoverFlagsTheDayOfASecondImport(t *testing.T) {
 
 // See journal/bugs/takeover-forgets-an-import-into-an-old-day.md.
 func TestTakeoverBeforeTheNextHeartbeatFlagsTheOldDayOfASecondImport(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact without the second import`) {
-		return
-	}
 	if !takeOverAfterSecondImport(t, 40*oneDay, false).isFlagged(1) {
 		t.Error("day 1 is exact without the second import")
+	}
+}
+
+// History of day 1 is retried between random releases, syncs, heartbeats, totals and restarts. The takeover directly
+// follows a confirmation.
+func TestTakeoverAfterRandomHistoryFlagsItsOldDay(t *testing.T) {
+	const importTime = 8 * oneDay
+	for seed := range uint64(*bookingSeedCount) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), newSyncedLaneStore(t)
+		s.setCorrectionWindow(4)
+		s.reportUntil(importTime, s.a, s.b)
+		s.syncCentral()
+		steps := []func(){
+			s.syncCentral, s.sendHeartbeats, s.settle, func() { s.closeWithRecordedCounts(1, 1) },
+			func() { s.restart(s.disk.CopyAfterPowerLoss(nil)); s.syncAsNewProcess() },
+		}
+		for batchCount := 1 + random.IntN(3); batchCount > 0; {
+			steps[random.IntN(len(steps))]()
+			steps[random.IntN(len(steps))]()
+			_, err := s.Ingest(encodeLines(t, newSales(fmt.Sprint("history", batchCount), 12, oneDay+15*time.Hour)), true)
+			if !errors.Is(err, ErrMarkNotCopied) {
+				s.requireNoError(err)
+				batchCount--
+			}
+		}
+		s.takeOverAt(importTime + time.Hour)
+		s.reportUntil(importTime+oneDay, s.a, s.b)
+		if !s.isFlagged(1) {
+			t.Errorf("seed %d: day 1 is exact without the last batch of history", seed)
+		}
+	}
+}
+
+func TestReleaseEndsTheAnnouncementOfHistoryThatIsNotSaved(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.reportUntil(40*oneDay, s.a, s.b)
+	own := &batch{lines: encodeLines(t, newSales("history", 12, oneDay+15*time.Hour)), isHistory: true}
+	_ = s.prepareHistory(own)
+	s.syncCentral()
+	s.requireNoError(s.checkAnnouncement(own))
+	s.requireUnverifiedDays("1..1")
+	s.reportUntil(40*oneDay+2*time.Hour, s.a, s.b)
+	s.requireUnverifiedDays("")
+	if err := s.checkAnnouncement(own); !errors.Is(err, ErrMarkNotCopied) {
+		t.Errorf("checkAnnouncement returned %v after the release, expected ErrMarkNotCopied", err)
 	}
 }

@@ -30,6 +30,7 @@ func (g *Gateway) MarkUnverified(mark ImportMark) (uint64, error) {
 		e.watchRevisedDays(marked, mark.RefundTimes)
 		e.state.addCurrencyDays(mark.Currencies, marked)
 		e.markOutsideLanes(marked)
+		e.announceHistory(marked)
 		e.needsCheckpoint = true
 		return e.refreshCaveats()
 	})
@@ -49,7 +50,7 @@ func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 		e.state.UnverifiedDays, e.needsCheckpoint = days, true
 	}
 	days = slices.Clone(days)
-	days.addAll(slices.Concat(
+	days.addAll(slices.Concat(e.state.Lanes.AnnouncedDays,
 		e.listRevisedDays(), e.state.listUnlinkedDays(), e.state.DoubledDays.subtract(e.state.VerifiedDays)))
 	if len(days) == 0 {
 		return nil
