@@ -76,6 +76,7 @@ func (p *gatewayProcess) startGateway(ctx context.Context, manualTime time.Time)
 				Epoch: epoch, IsFenced: link.GetStatus().IsFenced, IsFailing: isFailing, Time: node.GetStatus().Time,
 			}
 		},
+		ShareFailedDays: node.ShareFailedDays,
 		Stop: func() error {
 			cancel()
 			tasks.Wait()

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/tools/simulate"
@@ -159,6 +159,9 @@ func TestRandomDirectPostsFlagEachDayThatTheyChange(t *testing.T) {
 		} else if _, err := s.Ingest(encodeLines(t, []simulate.Transaction{posted}), false); err == nil {
 			t.Fatalf("seed %d: Ingest has accepted a direct post", seed)
 		}
+		if seed%4 == 1 { // No commit has marked the days.
+			s.takeOverFromPeer(postTime)
+		}
 		s.sendThrough(s.a) // Its commit saves the marks of a failed post.
 		for step := range time.Duration(3) {
 			s.sendThrough(s.a)
@@ -193,16 +196,34 @@ func TestRefusedDirectPostThatALaneDeliversIsExact(t *testing.T) {
 	}
 }
 
+// takeOverFromPeer is takeOverAt for a standby that has polled its peer.
+func (s *laneStore) takeOverFromPeer(sinceStart time.Duration) {
+	polledDays := s.ShareFailedDays(nil)
+	s.replaceDisk(nil)
+	s.ShareFailedDays(polledDays)
+	s.syncAsNewProcess()
+	s.reportUntil(sinceStart, s.a, s.b)
+	s.syncAsNewProcess()
+}
+
 func TestTakeoverFromAFailingDiskFlagsAFailedDirectPost(t *testing.T) {
-	if knownbug.ExpectFailure(t, "is exact without the failed return") {
-		return
-	}
 	s := newSyncedLaneStore(t)
 	s.reportUntil(directPostTime+30*time.Minute, s.a, s.b)
-	s.failDirectPost(newReturn("return", firstLaneSaleID, directPostTime, 100))
-	s.takeOverAt(directPostTime + 40*time.Minute)
+	failed := newReturn("return", firstLaneSaleID, directPostTime, 100)
+	s.failDirectPost(failed)
+	s.takeOverFromPeer(directPostTime + 40*time.Minute)
 	s.reportUntil(3*oneDay, s.a, s.b)
-	if !s.isFlagged(0) {
-		t.Error("day 0 is exact without the failed return")
+	s.requireUnverifiedDays("0..1")
+	s.sendThrough(s.a, failed)
+	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 0, 1)
+	s.requireHealed()
+	if days := s.ShareFailedDays(nil); days[getTestDay(1)] != verifiedFailedDay {
+		t.Errorf("ShareFailedDays returns %v, expected that day 1 is verified", days)
 	}
+}
+
+func TestVerifiedFailedDayFlagsNothingAfterATakeover(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.ShareFailedDays(map[cell.Day]int{getTestDay(1): verifiedFailedDay})
+	s.requireHealed()
 }

@@ -6,6 +6,10 @@
 
 **Cause.** The days wait in `failedBatchDays` and the file `failed-days`. They reach `UnexpectedDays`, and so the outboxes' doubts, only by a commit on the failing disk. With a standby, a lasting write failure always ends in a takeover.
 
-**Open. Proposed fix,** not tried: send the uncommitted days without a commit, in the doubts of the replies to outboxes, including error replies, or in the status that the standby polls. Either changes a protocol.
+**Fix.** `GET /v1/role` has the failed days, which need no disk. Each gateway joins its own and its peer's for as long as its process lives, and the active one marks them like its own failures. A day that totals have verified is passed on as such, so that a later takeover does not flag it again. The tester's case is flagged on real processes, and a takeover from a failing disk without a direct post stays exact.
 
-**Test.** `gateway.TestTakeoverFromAFailingDiskFlagsAFailedDirectPost`, marked.
+**Rejected.** Doubts in the error replies to outboxes: they cannot say that a day's own totals do not end its flag, and an outbox that backs off may not ask before the takeover. Reading only the last poll: the failing gateway steps down at once, and may exit at its next start.
+
+**Cost.** A field that 0.5.0 ignores, with the latest 200 days. A gateway that dies within a poll of the failure, or whose disk hangs, is down like any other: a direct post to it leaves no trace.
+
+**Tests.** `gateway.TestTakeoverFromAFailingDiskFlagsAFailedDirectPost` now has the standby's poll, without which no message left the lost gateway. `standby.TestFailedDaysOutlastTheProcessThatFailed`, `gateway.TestRandomDirectPostsFlagEachDayThatTheyChange`.

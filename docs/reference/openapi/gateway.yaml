@@ -200,6 +200,10 @@ paths:
                   active_until: {type: string, format: date-time, description: It has not been active since.}
                   active_since: {type: string, format: date-time, description: When this process last became active.}
                   earlier_active_until: {type: string, format: date-time, description: active_until at that time.}
+                  failed_days:
+                    type: object
+                    description: By date, 1 if a batch of that day was not saved, 2 if it had a refund, 3 once it is verified.
+                    additionalProperties: {type: integer}
                   time: {type: string, format: date-time, description: Only with a manual clock.}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:

@@ -7,6 +7,8 @@ package standby
 import (
 	"cmp"
 	"time"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // maxFencedDelay bounds the wait of a fenced gateway that cannot reach its peer.
@@ -38,6 +40,8 @@ type State struct {
 	// zero unless both are known.
 	ActiveSince        time.Time `json:"active_since,omitzero"`
 	EarlierActiveUntil time.Time `json:"earlier_active_until,omitzero"`
+	// FailedDays joins the results of Service.ShareFailedDays in both gateways. It is never changed in place.
+	FailedDays map[cell.Day]int `json:"failed_days,omitempty"`
 	// Time is zero unless the gateway has a manual clock.
 	Time time.Time `json:"time,omitzero"`
 }

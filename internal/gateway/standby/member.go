@@ -4,19 +4,27 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/refusal"
 )
+
+// maxFailedDayCount keeps a State within maxReplyBytes.
+const maxFailedDayCount = 200
 
 // Service is an active gateway.
 type Service struct {
 	Handler http.Handler
 	// ReadState sets Epoch, IsFenced, IsFailing and Time. It may wait for a long release.
 	ReadState func() State
-	Stop      func() error
+	// ShareFailedDays takes State.FailedDays, and returns the service's own. It may be nil, and must work after Stop.
+	ShareFailedDays func(map[cell.Day]int) map[cell.Day]int
+	Stop            func() error
 }
 
 // Member is one process's gateway in either role. Only one goroutine may call SetRole.
@@ -67,6 +75,7 @@ func (m *Member) GetState() State {
 
 func (m *Member) refreshState(service *Service) {
 	current := service.ReadState()
+	m.shareFailedDays(service) // A peer that sees IsFailing gets the days of the failures so far.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isRefreshing = false
@@ -75,6 +84,32 @@ func (m *Member) refreshState(service *Service) {
 		m.state.ActiveUntil = current.Time
 		m.advanceManualClock(current.Time)
 	}
+}
+
+func (m *Member) shareFailedDays(service *Service) {
+	if service.ShareFailedDays == nil {
+		return
+	}
+	m.mutex.Lock()
+	known := m.state.FailedDays
+	m.mutex.Unlock()
+	own := service.ShareFailedDays(known)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.joinFailedDays(own)
+}
+
+// joinFailedDays keeps the greater value of each day, so neither a restart nor a late poll loses one. It needs m.mutex.
+func (m *Member) joinFailedDays(added map[cell.Day]int) {
+	joined := map[cell.Day]int{}
+	maps.Copy(joined, m.state.FailedDays)
+	for day, value := range added {
+		joined[day] = max(joined[day], value)
+	}
+	for _, day := range slices.Sorted(maps.Keys(joined))[:max(len(joined)-maxFailedDayCount, 0)] {
+		delete(joined, day)
+	}
+	m.state.FailedDays = joined
 }
 
 // SetActiveUntil sets State.ActiveUntil of a new member from its disk.
@@ -98,6 +133,7 @@ func (m *Member) observePeer(peer *State) {
 	m.peer = State{}
 	if peer != nil {
 		m.peer = *peer
+		m.joinFailedDays(peer.FailedDays)
 	}
 }
 
@@ -124,6 +160,7 @@ func (m *Member) SetRole(ctx context.Context, role Role) (err error) {
 	m.service, m.state.Role, m.state.IsFenced, m.state.IsFailing = next, role, false, false
 	m.mutex.Unlock()
 	if previous != nil {
+		defer m.shareFailedDays(previous)
 		return previous.Stop()
 	}
 	m.refreshState(next)

@@ -2,13 +2,17 @@ package standby
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
+	"maps"
+	"math"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/vfs"
 )
 
@@ -96,4 +100,44 @@ func (d hungDirectory) Sync() error {
 		<-d.done
 	}
 	return nil
+}
+
+// The first gateway fails a batch while it stops, and its next process knows nothing of that.
+func TestFailedDaysOutlastTheProcessThatFailed(t *testing.T) {
+	var isStopped atomic.Bool
+	var receivedDays map[cell.Day]int
+	expected, readState := map[cell.Day]int{20_000: 2, 20_001: 1}, func() State { return State{} }
+	failing := NewMember(2, time.Time{}, func(context.Context, time.Time) (*Service, error) {
+		listDays := func(map[cell.Day]int) map[cell.Day]int {
+			return map[bool]map[cell.Day]int{true: expected}[isStopped.Load()]
+		}
+		stop := func() error { isStopped.Store(true); return nil }
+		return &Service{ReadState: readState, ShareFailedDays: listDays, Stop: stop}, nil
+	})
+	successor := NewMember(1, time.Time{}, func(context.Context, time.Time) (*Service, error) {
+		receiveDays := func(known map[cell.Day]int) map[cell.Day]int { receivedDays = known; return nil }
+		return &Service{ReadState: readState, ShareFailedDays: receiveDays}, nil
+	})
+	err := errors.Join(failing.SetRole(t.Context(), Active), failing.SetRole(t.Context(), Standby))
+	for _, polled := range []*State{new(failing.GetState()), nil, {FailedDays: map[cell.Day]int{20_000: 1}}} {
+		successor.observePeer(polled)
+	}
+	err = errors.Join(err, successor.SetRole(t.Context(), Active))
+	if err != nil || !maps.Equal(receivedDays, expected) {
+		t.Errorf("the successor has %v with error %v, expected %v", receivedDays, err, expected)
+	}
+}
+
+func TestStateWithManyFailedDaysFitsInAReply(t *testing.T) {
+	now, days := time.Now(), map[cell.Day]int{}
+	for day := range cell.Day(1000) {
+		days[20_000+day] = 1
+	}
+	member := NewMember(math.MaxUint64, now, nil)
+	member.observePeer(&State{FailedDays: days})
+	state := member.GetState()
+	state.ActiveUntil, state.ActiveSince, state.EarlierActiveUntil = now, now, now
+	if encoded, err := json.Marshal(state); err != nil || len(encoded) > maxReplyBytes || state.FailedDays[20_999] != 1 {
+		t.Errorf("the state has %d bytes with error %v, expected the last day within %d", len(encoded), err, maxReplyBytes)
+	}
 }
