@@ -1,8 +1,8 @@
 package gateway
 
 // A successor takes a day before the correction window for exact if the adopted version does. So history is saved on
-// such a day only while it is announced: unverified in a version that the aggregators or the outboxes have, whatever its
-// control totals. Every later version has the announcement, or else lists or contains the saved transactions.
+// such a day only while it is announced: unverified in a version that the aggregators or the outboxes have, whatever
+// its control totals. Every later version has the announcement, or else lists or contains the saved transactions.
 
 import "github.com/storesum/storesum/internal/cell"
 
@@ -24,7 +24,8 @@ func (e *engine) announceHistory(days daySet) (announced daySet) {
 func (e *engine) isAnnouncementCopied(days daySet) bool {
 	lanes := &e.state.Lanes
 	isCopy := func(saved doubts) bool {
-		return saved.Epoch == e.lastDoubts.Epoch && saved.Version > lanes.MarkVersion && len(days.subtract(saved.Unacked)) == 0
+		return saved.Epoch == e.lastDoubts.Epoch && saved.Version > lanes.MarkVersion &&
+			len(days.subtract(saved.Unacked)) == 0
 	}
 	return len(days) == 0 ||
 		len(days.subtract(lanes.AnnouncedDays)) == 0 && (e.ackedVersion >= lanes.MarkVersion || e.areDoubtsCopied(isCopy))

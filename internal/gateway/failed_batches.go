@@ -108,10 +108,11 @@ func (g *Gateway) addFailedDays(known map[cell.Day]int) bool {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.isClosed || len(days.all.subtract(g.failedBatchDays.all))+len(days.refunds.subtract(g.failedBatchDays.refunds)) == 0 {
+	own := g.failedBatchDays
+	if g.isClosed || len(days.all.subtract(own.all))+len(days.refunds.subtract(own.refunds)) == 0 {
 		return false
 	}
-	g.failedBatchDays = g.failedBatchDays.join(days)
+	g.failedBatchDays = own.join(days)
 	g.saveFailedDays(days.join(g.uncommittedFailedDays))
 	return true
 }
