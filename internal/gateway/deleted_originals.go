@@ -122,6 +122,7 @@ func (e *engine) findDeletedDays(refund unappliedRefund) (days daySet, _ error) 
 	if len(days) > 0 && refund.isVoid { // The original can be a return.
 		addDays(e.getEarliestSaleTime(refund.earliestTime), refund.earliestTime)
 	}
+	days.addAll(e.listLaterVoidDays(days)) // No id tells which sale's void has refunded what the returns left.
 	expected, saleHashes := encodeIDHash(refund.sentID), []uint64{link.HashID(refund.savedID)}
 	for hour, hashes := range deleted.Hashes {
 		since, through := max(hour*cell.SecondsPerHour, refund.earliestTime), min((hour+1)*cell.SecondsPerHour-1, last)
@@ -146,6 +147,18 @@ func (e *engine) findDeletedDays(refund unappliedRefund) (days daySet, _ error) 
 	voidDays, err := e.findVoidDays(saleHashes)
 	days.addAll(voidDays)
 	return days, err
+}
+
+// listLaterVoidDays returns the days on which a sale of saleDays was voided.
+func (e *engine) listLaterVoidDays(saleDays daySet) (days daySet) {
+	for saleDay := range saleDays.iterateDays {
+		for _, voids := range e.state.Received[saleDay].LaterVoids {
+			if voids.Sales != (voidTotals{}) { // Its time can be rounded down.
+				days.add(e.getDay(voids.Time), e.getDay(voids.Time+laterVoidSeconds-1))
+			}
+		}
+	}
+	return days
 }
 
 func decodeRefund(entry []byte) (idHash []byte, originalHash uint64, saleDay cell.Day) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -244,26 +243,26 @@ func TestDeletedIDsBeyondTheLimitFlagTheirDays(t *testing.T) {
 
 // The sale's void on day 3 has refunded what the return left, so the void of that return changes day 3.
 func TestLateVoidOfADeletedReturnFlagsTheVoidOfItsSaleWithoutIDs(t *testing.T) {
-	if knownbug.ExpectFailure(t, `hasIDs=false: day 3 is exact`) {
-		return
-	}
 	const voidTime = 4*oneDay + 10*time.Hour
-	for _, hasIDs := range []bool{true, false} {
+	for _, c := range []struct {
+		hasIDs      bool
+		returnCents int64
+	}{{true, 40}, {false, 40}, {false, 100}} {
 		s := newSyncedLaneStore(t)
 		s.setCorrectionWindow(4)
-		s.sendThrough(s.a, newReturn("return", firstLaneSaleID, oneDay+10*time.Hour, 40))
+		s.sendThrough(s.a, newReturn("return", firstLaneSaleID, oneDay+10*time.Hour, c.returnCents))
 		s.tradeDays(2, 3)
 		s.sendThrough(s.a, newVoid("sale-void", firstLaneSaleID, 3*oneDay+10*time.Hour))
 		s.tradeInBothLanes(voidTime - 2*time.Hour)
 		s.tradeInLaneA(4, 6)
 		s.requireDeleted("return")
-		if !hasIDs { // As after an upgrade or a rebuild.
+		if !c.hasIDs { // As after an upgrade.
 			s.engine.state.Lanes.Losses.DeletedIDs = deletedIDs{}
 		}
 		s.confirmInRelay(s.b, s.b, voidTime, newVoid("void", "return", voidTime))
 		s.reportUntil(6*oneDay+15*time.Hour, s.a, s.b)
-		if !s.isFlagged(3) {
-			t.Fatalf("hasIDs=%t: day 3 is exact with too small a refund; the gaps are %q", hasIDs, s.formatGaps())
+		if !s.engine.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(getTestDay(3)) {
+			t.Fatalf("%+v: day 3 is no gap despite too small a refund; the gaps are %q", c, s.formatGaps())
 		}
 	}
 }
