@@ -1,14 +1,17 @@
 package gateway
 
 // The date in the id of an unknown original narrows the days on which that original can be. Eight digits can also be a
-// year and a receipt number, so they count only at an index at which the recorded ids of that origin have their dates.
+// year and a receipt number, or the leading digits of a counter. So they count only at an index at which the recorded
+// ids of that origin have their dates, on two days.
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
@@ -67,18 +70,70 @@ func (s dateSchemes) addID(origin originSet, id string, day cell.Day) {
 	s[key] = dateScheme{scheme.fields, scheme.idCount + 1}
 }
 
-// listDates returns the bounds of the dates that id, of origin, can stand for, or nil if it states none.
-func (s dateSchemes) listDates(origin originSet, id string) []cell.Day {
-	dates, scheme := listDerivedDates(id), s[idScheme{origin, len(id)}]
-	if dates != nil || scheme.idCount < minDatedIDCount {
-		return dates
+// listFields returns the fields of the ids of key, if they are enough.
+func (s dateSchemes) listFields(key idScheme) []dateField {
+	if s[key].idCount < minDatedIDCount {
+		return nil
 	}
-	for _, field := range scheme.fields {
+	return s[key].fields
+}
+
+func (e *engine) loadDateSchemes(day cell.Day) (dateSchemes, error) {
+	noted := e.state.Origins[day]
+	if noted.dateSchemes != nil {
+		return noted.dateSchemes, nil
+	}
+	schemes := dateSchemes{}
+	isWhole, err := e.scanDay(day, noted.recordSpan, func(r *link.Record) error {
+		if r.Kind == link.KindSale {
+			schemes.addID(e.getOrigin(r), r.ID, day)
+		}
+		return nil
+	})
+	if isWhole {
+		noted.dateSchemes = schemes
+		e.state.Origins[day] = noted
+	}
+	return schemes, err
+}
+
+// isSchemeRepeated reports whether an ended day other than day has one of fields with the same lags. Digits that stay
+// constant have other lags on each day.
+func (e *engine) isSchemeRepeated(day cell.Day, key idScheme, fields []dateField) (bool, error) {
+	for _, other := range slices.Backward(slices.Sorted(maps.Keys(e.state.Origins))) {
+		if other == day || other >= e.getDay(e.builder.releasedThrough) || e.state.Origins[other].Origins&key.origin == 0 {
+			continue
+		}
+		schemes, err := e.loadDateSchemes(other)
+		isRepeated := slices.ContainsFunc(schemes.listFields(key), func(f dateField) bool { return slices.Contains(fields, f) })
+		if isRepeated || err != nil {
+			return isRepeated, err
+		}
+	}
+	return false, nil
+}
+
+// findDates returns the bounds of the dates that id can stand for in a refund of day and origin, or nil if it states
+// none. isPending is set if another day's ids can still show that it does.
+func (e *engine) findDates(day cell.Day, origin originSet, id string) (dates []cell.Day, isPending bool, _ error) {
+	if dates := listDerivedDates(id); dates != nil {
+		return dates, false, nil
+	}
+	key := idScheme{origin, len(id)}
+	schemes, err := e.loadDateSchemes(day)
+	fields := schemes.listFields(key)
+	if err != nil || len(fields) == 0 {
+		return nil, false, err
+	}
+	if isRepeated, err := e.isSchemeRepeated(day, key, fields); !isRepeated {
+		return nil, true, err
+	}
+	for _, field := range fields {
 		if date, isDate := field.parseDate(id); isDate {
 			dates = append(dates, date+field.minLag, date+field.maxLag)
 		}
 	}
-	return dates
+	return dates, false, nil
 }
 
 // listDerivedDates returns the date that id has between hyphens, as a mapping writes it, or nil.

@@ -68,6 +68,7 @@ type dayOrigins struct {
 	Watched  recordSpan `json:"watched,omitzero"`
 	// These are the results of scans up to Last, or nil.
 	unlinkedRefunds *[]unlinkedRefund
+	dateSchemes     dateSchemes
 	copyCount       *int
 }
 
@@ -105,7 +106,7 @@ func (e *engine) noteOrigin(r *link.Record) {
 	day := e.getDay(r.Time)
 	noted := e.state.Origins[day]
 	noted.addRecord(r)
-	noted.unlinkedRefunds, noted.copyCount = nil, nil
+	noted.unlinkedRefunds, noted.dateSchemes, noted.copyCount = nil, nil, nil
 	// A start can bring a shorter window, and applies the records that follow the checkpoint again.
 	noted.WindowDays = max(noted.WindowDays, e.catalog.CorrectionWindowDays, e.state.WindowDays)
 	if !r.IsDerived() {

@@ -24,11 +24,7 @@ func (e *engine) loadUnlinkedRefunds(day cell.Day) (refunds []unlinkedRefund, _ 
 		return *noted.unlinkedRefunds, nil
 	}
 	var unlinked []link.Record
-	schemes := dateSchemes{}
 	isWhole, err := e.scanDay(day, noted.recordSpan, func(r *link.Record) error {
-		if r.Kind == link.KindSale {
-			schemes.addID(e.getOrigin(r), r.ID, day)
-		}
 		isUnknown, err := e.links.NamesUnknownID(r)
 		if isUnknown {
 			unlinked = append(unlinked, *r)
@@ -38,15 +34,18 @@ func (e *engine) loadUnlinkedRefunds(day cell.Day) (refunds []unlinkedRefund, _ 
 	for index := range unlinked {
 		r := &unlinked[index]
 		origin := e.getOrigin(r)
-		refund := unlinkedRefund{
-			newRefundSource(origin, r.ID, r.OriginalID),
-			e.getOriginalDays(schemes.listDates(origin, r.OriginalID), r.Time, origin),
+		dates, isPending, err := e.findDates(day, origin, r.OriginalID)
+		if err != nil {
+			return nil, err
 		}
+		isWhole = isWhole && !isPending
+		refund := unlinkedRefund{newRefundSource(origin, r.ID, r.OriginalID), e.getOriginalDays(dates, r.Time, origin)}
 		if !slices.Contains(refunds, refund) {
 			refunds = append(refunds, refund)
 		}
 	}
 	if isWhole {
+		noted = e.state.Origins[day] // findDates has cached its scan.
 		noted.unlinkedRefunds = &refunds
 		e.state.Origins[day] = noted
 	}

@@ -86,6 +86,12 @@ func TestDateWithinAnUnknownIDNarrowsTheFlaggedDays(t *testing.T) {
 		s.send(newReturn("return", formatID(c.layout, 1, 10), 4*oneDay+time.Hour, 100))
 		s.advanceTo(5*oneDay + 8*time.Hour)
 		s.settle()
+		s.requireFlaggedDays(4, 1, 2, 3, 4) // The ids of one day can be a counter.
+		for number := range 20 {
+			s.send(newSale(formatID(c.layout, 5, number), 5*oneDay+time.Hour, 100))
+		}
+		s.advanceTo(6*oneDay + 8*time.Hour)
+		s.settle()
 		s.requireFlaggedDays(4, c.expected...)
 	}
 }

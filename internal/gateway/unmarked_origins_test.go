@@ -190,6 +190,10 @@ func TestDateWithinAnUnknownIDFollowsTheLagOfTheRecordedIDs(t *testing.T) {
 	}
 	s.send(newReturn("return", formatReceiptID("T42%s%04d", 1, 10), 4*oneDay+time.Hour, 100))
 	s.advanceTo(5*oneDay + 8*time.Hour)
+	for number := range 20 {
+		s.send(newSale(formatReceiptID("T42%s%04d", 4, number), 5*oneDay+time.Hour, 100))
+	}
+	s.advanceTo(6*oneDay + 8*time.Hour)
 	s.settle()
 	s.requireFlaggedDays(4, 1, 2, 4)
 }
@@ -219,18 +223,20 @@ func TestDateWithinTheFirstUnknownIDNarrowsTheFlaggedDays(t *testing.T) {
 
 // The till's ids are a counter of ten digits, whose first eight happen to be the date on day 4.
 func TestCounterThatResemblesADateFlagsTheDayOfItsSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact without the return`) {
-		return
-	}
 	const idFormat, instant = "%s%02d", 4*oneDay + time.Hour
 	s := newStoreWithOrigin(t, originImport)
 	for number := range 20 {
 		s.send(newSale(formatReceiptID(idFormat, 4, number), instant, 100))
 	}
 	s.send(newReturn("return", formatReceiptID(idFormat, 3, 50), instant, 100)) // 50 receipts earlier, on day 1.
-	s.advanceTo(5*oneDay + 8*time.Hour)
-	s.settle()
-	if !s.isFlagged(1) {
-		t.Error("day 1 is exact without the return")
+	for offset := range time.Duration(2) {
+		s.advanceTo((5+offset)*oneDay + 8*time.Hour)
+		s.settle()
+		if !s.isFlagged(1) {
+			t.Errorf("on day %d, day 1 is exact without the return", 5+offset)
+		}
+		for number := range 20 {
+			s.send(newSale(formatReceiptID(idFormat, 4, 20*int(offset+1)+number), instant+(offset+1)*oneDay, 100))
+		}
 	}
 }
