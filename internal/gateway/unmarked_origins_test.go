@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 func TestOneLateSaleMakesNoUnmarkedImport(t *testing.T) {
@@ -150,11 +153,37 @@ func TestVoidUnderOtherPlainNumbersFlagsTheDayOfAnUnmarkedImport(t *testing.T) {
 	}
 }
 
-// The log is that of a till that uploads lettered ids nightly.
-func TestVoidUnderOtherNumbersOfOneLetterFlagsTheDayOfAnUnmarkedImport(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact without the void`) {
-		return
+// The till's numbers, before and after the upgrade, decide whether the late ids T50 to T519 are its own.
+func TestTillOwnsALateDayOfLetteredIDsOnlyIfItContinuesItsNumbers(t *testing.T) {
+	for id, isFlagged := range map[string]bool{"T7": true, "T520": false, "T619": false, "T620": true, "U520": true} {
+		for _, isBeforeUpgrade := range []bool{true, false} {
+			sales := []simulate.Transaction{newSale(id, 2*oneDay+8*time.Hour, 100)}
+			var s *testStore
+			if isBeforeUpgrade {
+				s = newUpgradedStore(t, 2*oneDay, newReceipts("T5%.0s%d"), sales...)
+			} else {
+				s = newUpgradedStore(t, 2*oneDay, newReceipts("T5%.0s%d"))
+				s.send(sales...)
+			}
+			s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+			s.sendForCodes(false, newVoid("V1", "T8", 2*oneDay+8*time.Hour))
+			s.settle()
+			if s.isFlagged(1) != isFlagged {
+				t.Errorf("id=%s isBeforeUpgrade=%t: isFlagged(1) is %t", id, isBeforeUpgrade, !isFlagged)
+			}
+		}
 	}
+}
+
+func TestTillContinuesEachNightlyUploadThroughTheNext(t *testing.T) {
+	series := unmarkedSeries{LateNumbers: map[cell.Day]numberRange{1: {5000, 5400}, 2: {1, 900}, 3: {903, 1800}}}
+	series.addTillNumbers(numberRange{1801, 1801})
+	if !slices.Equal(series.ContinuedDays, daySet{{First: 2, Last: 3}}) {
+		t.Errorf("the continued days are %v, expected days 2 and 3", series.ContinuedDays)
+	}
+}
+
+func TestVoidUnderOtherNumbersOfOneLetterFlagsTheDayOfAnUnmarkedImport(t *testing.T) {
 	s := newUpgradedStore(t, 2*oneDay, newReceipts("T5%.0s%d"))
 	s.sendForCodes(false, newVoid("T7", "T8", 2*oneDay+8*time.Hour))
 	s.settle()

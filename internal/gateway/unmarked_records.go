@@ -2,11 +2,13 @@ package gateway
 
 // State version 8 did not mark the origins of its records. Only some series of ids can be an import's or a watcher's,
 // or each store would have flags for one correction window after the upgrade. Most tills' ids are letters and a
-// number, so such a series is a till's once a till continues it. Two sources can share any other series by chance.
+// number, so a day of such a series is a till's once a till repeats or continues its numbers. Two sources can share any
+// other series by chance.
 
 import (
 	"cmp"
 	"math"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,6 +23,8 @@ const (
 	decimalDigits = "0123456789"
 	// datedSeriesSuffix follows the lane in the name of a series of dated ids.
 	datedSeriesSuffix = "-YYYYMMDD-"
+	// maxNumberStep allows for the receipts that take a number and are not sent.
+	maxNumberStep = 100
 )
 
 // idSpelling is equal for the ids of one series.
@@ -64,9 +68,36 @@ type unmarkedSeries struct {
 	ImportableDays daySet `json:"importable_days,omitempty"`
 	// WatchableDays have no other id of the series, which is dated.
 	WatchableDays daySet `json:"watchable_days,omitempty"`
-	// IsContinued is set once a till has sent an id of the series, which is lettered. Before the upgrade, a day of
-	// mostly timely ids shows that.
-	IsContinued bool `json:"is_continued,omitempty"`
+	// ContinuedDays are a till's, and LateNumbers has the late ids of each other importable day. Only a lettered series
+	// has either.
+	ContinuedDays daySet                   `json:"continued_days,omitempty"`
+	LateNumbers   map[cell.Day]numberRange `json:"late_numbers,omitempty"`
+}
+
+// numberRange has the least and the greatest number of some ids of one series.
+type numberRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// parseIDNumber fails for a number of over 63 bits.
+func parseIDNumber(id string) (_ numberRange, isValid bool) {
+	number, err := strconv.ParseUint("0"+getLastNumber(cmp.Or(mapping.GetBaseID(id), id)), 10, 63)
+	return numberRange{number, number}, err == nil
+}
+
+// addTillNumbers marks the days that numbers repeat or continue, and so the days that those do. It reports whether there
+// was one.
+func (s *unmarkedSeries) addTillNumbers(numbers numberRange) (isChanged bool) {
+	for day, late := range s.LateNumbers {
+		if late.First <= numbers.Last && numbers.First <= late.Last+maxNumberStep {
+			delete(s.LateNumbers, day)
+			s.ContinuedDays.add(day, day)
+			s.addTillNumbers(late)
+			isChanged = true
+		}
+	}
+	return isChanged
 }
 
 // unmarkedRecords describes the log of state version 8.
@@ -98,13 +129,12 @@ func (u *unmarkedRecords) noteTillID(id string) bool {
 	if len(u.Series) == 0 {
 		return false
 	}
-	spelling := getIDSpelling(id)
-	series := u.Series[spelling.series]
-	if !isLetteredSeries(spelling.series) || series == nil || series.IsContinued {
+	series := u.Series[getIDSpelling(id).series]
+	if series == nil || len(series.LateNumbers) == 0 {
 		return false
 	}
-	series.IsContinued = true
-	return true
+	number, isValid := parseIDNumber(id)
+	return isValid && series.addTillNumbers(number)
 }
 
 // selectDays returns the days of the series that may not be of the source of refund, and in which the id that it names
@@ -116,11 +146,13 @@ func (u *unmarkedRecords) selectDays(refund refundSource) (days daySet) {
 	isTills, named := refund.origin == originTill, refund.named
 	mayBeTills := isTills || refund.origin == originUnmarked && !named.hasDerivedForm()
 	for name, series := range u.Series {
-		isOwn := refund.own.isDerivable && refund.own.isOfSeries(name, !isTills) ||
-			series.IsContinued && refund.origin != originImport
+		isOwn := refund.own.isDerivable && refund.own.isOfSeries(name, !isTills)
 		isNamed := named.isOfSeries(name, !isTills)
-		if mayBeTills && !isLetteredSeries(name) || isNamed && !named.isDerivable || !isNamed && !isOwn {
+		switch isForeign := !isNamed && !isOwn; {
+		case isNamed && !named.isDerivable, isForeign && refund.origin == originImport:
 			days.addAll(series.ImportableDays)
+		case mayBeTills, isForeign:
+			days.addAll(series.ImportableDays.subtract(series.ContinuedDays))
 		}
 		if !isOwn && (!named.isDerivable || !named.isOfSeries(name, true)) {
 			days.addAll(series.WatchableDays)
@@ -133,6 +165,8 @@ func (u *unmarkedRecords) forgetDay(day cell.Day) {
 	for name, series := range u.Series {
 		series.ImportableDays.remove(day, day)
 		series.WatchableDays.remove(day, day)
+		series.ContinuedDays.remove(day, day)
+		delete(series.LateNumbers, day)
 		if len(series.ImportableDays)+len(series.WatchableDays) == 0 {
 			delete(u.Series, name)
 		}
@@ -160,12 +194,19 @@ func (e *engine) classifyUnmarkedSeries(positions txlog.Range) (map[string]*unma
 		idSpelling
 	}
 	counts, lateCounts := map[seriesDay]int{}, map[seriesDay]int{}
+	numbers := map[bool]map[seriesDay]numberRange{false: {}, true: {}} // By hasArrivedLate.
 	err := e.scanRecords(positions, func(r *link.Record) error {
 		if !r.IsDerived() {
 			key := seriesDay{e.getDay(r.Time), getIDSpelling(r.ID)}
 			counts[key]++
 			if hasArrivedLate(r) {
 				lateCounts[key]++
+			}
+			if number, isValid := parseIDNumber(r.ID); isValid && isLetteredSeries(key.series) {
+				if known, isKnown := numbers[hasArrivedLate(r)][key]; isKnown {
+					number = numberRange{min(known.First, number.First), max(known.Last, number.Last)}
+				}
+				numbers[hasArrivedLate(r)][key] = number
 			}
 		}
 		return nil
@@ -181,18 +222,21 @@ func (e *engine) classifyUnmarkedSeries(positions txlog.Range) (map[string]*unma
 		if !key.isDerivable || isRandom || !isImportable && !isWatchable {
 			continue
 		}
-		series := cmp.Or(classified[key.series], &unmarkedSeries{})
+		series := cmp.Or(classified[key.series], &unmarkedSeries{LateNumbers: map[cell.Day]numberRange{}})
 		classified[key.series] = series
 		if isImportable {
 			series.ImportableDays.add(key.day, key.day)
+		}
+		if late, hasNumbers := numbers[true][key]; hasNumbers && isImportable {
+			series.LateNumbers[key.day] = late
 		}
 		if isWatchable {
 			series.WatchableDays.add(key.day, key.day)
 		}
 	}
-	for key, count := range counts { // An import is late, and only a dated series is taken for a watcher's.
-		if series := classified[key.series]; series != nil && isLetteredSeries(key.series) {
-			series.IsContinued = series.IsContinued || 2*lateCounts[key] < count
+	for key, timely := range numbers[false] { // An import is late, and only a dated series is taken for a watcher's.
+		if series := classified[key.series]; series != nil && 2*lateCounts[key] < counts[key] {
+			series.addTillNumbers(timely)
 		}
 	}
 	return classified, err

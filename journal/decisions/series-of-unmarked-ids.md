@@ -23,6 +23,6 @@ Only a series with letters now counts as a till's. Those had no flag before, and
 ## Costs and what remains
 
 - A till that uploaded plain or dated numbers nightly is taken for an import. Sending the unknown sale ends the flag, but a refund of another store's sale has no remedy. `gateway.TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport` is marked.
-- An import and a till with the same letters and other numbers are one series, and the till's refund flags nothing. Flagging that would flag every till that has uploaded a day late. `gateway.TestVoidUnderOtherNumbersOfOneLetterFlagsTheDayOfAnUnmarkedImport` is marked.
+- An import and a till with the same letters are told apart [by their numbers](../bugs/import-and-till-share-a-letter.md).
 - A till's lane with a watcher's spelling that has not traded since the upgrade is flagged by another lane's refund of an undated id.
 - A till's id is parsed once more while a series remains, which is one correction window.
