@@ -100,12 +100,13 @@ func (e *engine) loadDateSchemes(day cell.Day) (dateSchemes, error) {
 // isSchemeRepeated reports whether an ended day other than day has one of fields with the same lags. Digits that stay
 // constant have other lags on each day.
 func (e *engine) isSchemeRepeated(day cell.Day, key idScheme, fields []dateField) (bool, error) {
+	isOwn := func(field dateField) bool { return slices.Contains(fields, field) }
 	for _, other := range slices.Backward(slices.Sorted(maps.Keys(e.state.Origins))) {
 		if other == day || other >= e.getDay(e.builder.releasedThrough) || e.state.Origins[other].Origins&key.origin == 0 {
 			continue
 		}
 		schemes, err := e.loadDateSchemes(other)
-		isRepeated := slices.ContainsFunc(schemes.listFields(key), func(f dateField) bool { return slices.Contains(fields, f) })
+		isRepeated := slices.ContainsFunc(schemes.listFields(key), isOwn)
 		if isRepeated || err != nil {
 			return isRepeated, err
 		}

@@ -86,8 +86,8 @@ func parseIDNumber(id string) (_ numberRange, isValid bool) {
 	return numberRange{number, number}, err == nil
 }
 
-// addTillNumbers marks the days that numbers repeat or continue, and so the days that those do. It reports whether there
-// was one.
+// addTillNumbers marks the days that numbers repeat or continue, and so the days that those do. It reports whether
+// there was one.
 func (s *unmarkedSeries) addTillNumbers(numbers numberRange) (isChanged bool) {
 	for day, late := range s.LateNumbers {
 		if late.First <= numbers.Last && numbers.First <= late.Last+maxNumberStep {
