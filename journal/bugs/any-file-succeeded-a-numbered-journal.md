@@ -12,6 +12,8 @@
 
 **Cost.** A series whose first word or punctuation changes, as from `Jan31-2026.csv` to `Feb01-2026.csv`, needs a successor by hand. The log says how.
 
-**Open.** A new `till102.csv` of another till succeeds `till101.csv`, as `shift10` succeeds `shift9`. So does `till-bakery-DATE.csv` for `till-front-DATE.csv`. The receipts' lanes could distinguish them, but a file's record does not keep those. That was not attempted.
+**Second fix.** A new `till102.csv` of another till still succeeded `till101.csv`, as `shift10` succeeds `shift9`, and so did `till-bakery-DATE.csv` for `till-front-DATE.csv`. A file's record now keeps its lanes, and a successor needs one of them. If either file has none, as with most JSON Lines, the names may differ only in a date, a UUID or a number of six or more digits.
 
-**Tests.** `watch.TestOnlyAFileOfItsSeriesSucceedsAMissingJournal`, and the marked `watch.TestNewJournalOfAnotherNumberedTillIsNoSuccessor`.
+**Its cost.** Without lanes, `shift10` and a name with a short random id need a successor by hand, so three test cases of that kind now have lanes. Two tills without lanes whose names differ only in a long number still pass for one: refusing that would also refuse every timestamp.
+
+**Tests.** `watch.TestOnlyAFileOfItsSeriesSucceedsAMissingJournal`, `watch.TestOnlyAFileWithItsLaneSucceedsAMissingJournal`, `watch.TestNewJournalOfAnotherNumberedTillIsNoSuccessor`.

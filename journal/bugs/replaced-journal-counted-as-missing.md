@@ -11,6 +11,6 @@ The review found the reverse too: a successor that was read under an unchecked c
 
 **Not chosen.** Flagging after the reads: a successor that is present at a start would hide the days of that downtime, for a journal that was missing before it.
 
-**Cost.** A journal that is copied within the directory and then moved out, while its till keeps writing to it, gives the same listings as a mirrored rotation of an idle lane. The latter is an ordinary day, so neither is flagged.
+**Cost.** A journal that was [copied and then moved out](copied-journal-is-moved-in-a-downtime.md) was not flagged.
 
 **Tests.** `watch.TestJournalThatIsReplacedOrCompressedInADowntimeIsNotMissing`, `watch.TestJournalThatGoesMissingUnderAnUncheckedClockFlagsEachDay`, `watch.TestSuccessorUnderAnUncheckedClockFlagsTheDaysBeforeIt`.

@@ -3,6 +3,8 @@ package watch
 // These are the exports of the random histories.
 
 import (
+	"fmt"
+	"path/filepath"
 	"strings"
 	"time"
 )
@@ -67,4 +69,31 @@ func (h *history) exportUnderChangedStoreValue() {
 		text += strings.Replace(h.sellReceipt(9), "<Work", "<RetailStoreID>"+value+"</RetailStoreID><Work", 1)
 	}
 	h.writeText(h.createName(), text)
+}
+
+// moveOpenFileAway moves a journal to another directory during a downtime, and loses the sale that it gets a day later.
+// It may leave a copy, and another till may then start a journal.
+func (h *history) moveOpenFileAway() {
+	name := fmt.Sprintf("open%d-till101", len(h.receipts))
+	h.appendText(name, h.encodeText(h.csvEncoding, h.prolog+h.sellReceipt(8)))
+	h.sleep(2 * rotationDelay)
+	if !h.isRunning || h.hasCrashed() {
+		return
+	}
+	h.stopRelay(true)
+	if h.random.IntN(2) == 0 {
+		h.writeText(name+".bak", h.readText(name))
+	}
+	h.moveFile(name, filepath.Join(h.TempDir(), name))
+	h.startRelay()
+	if h.random.IntN(2) == 0 {
+		h.writeText(strings.Replace(name, "till101", "till102", 1), h.prolog+h.sellReceipt(7))
+	}
+	h.sleep(3 * rotationDelay)
+	h.endReceipts()
+	h.clockLead.Add(int64(oneDay))
+	h.sellReceipt(8)
+	h.sleep(2 * pollInterval)
+	// Without a successor, the gap of each later day would hide other losses.
+	h.writeText(name, h.prolog+h.sellReceipt(8))
 }

@@ -192,22 +192,6 @@ func (h *history) appendToHeldFile() {
 	}
 }
 
-// moveOpenFileAway moves a journal to another directory during a downtime, and loses the sale that it gets a day later.
-func (h *history) moveOpenFileAway() {
-	h.appendText("open", h.encodeText(h.csvEncoding, h.prolog+h.sellReceipt(8)))
-	h.sleep(2 * rotationDelay)
-	if !h.isRunning || h.hasCrashed() {
-		return
-	}
-	h.stopRelay(true)
-	h.moveFile("open", filepath.Join(h.TempDir(), "open"))
-	h.startRelay()
-	h.endReceipts()
-	h.clockLead.Add(int64(oneDay))
-	h.sellReceipt(8)
-	h.sleep(2 * pollInterval)
-}
-
 func (h *history) writeMalformedRefund() {
 	text := map[string]string{
 		"jsonl": `{"id":"0","type":"return","orig` + "\n", "poslog": "<Transaction>&<TransactionLink/></Transaction>",

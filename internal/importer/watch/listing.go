@@ -83,7 +83,7 @@ func (w *Watcher) endUnknownTime(now time.Time) {
 			file.isChanged = extendPeriod(open) || file.isChanged
 		}
 	}
-	if missing := &w.state.Missing; missing.Names != "" { // The losses of those journals now end at now.
+	if missing := &w.state.Missing; len(missing.Journals) > 0 { // The losses of those journals now end at now.
 		missing.FlaggedAt = cmp.Or(missing.FlaggedAt, now)
 	}
 	w.state.StoreTime = period{}.include(assumed, now).First

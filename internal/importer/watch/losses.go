@@ -5,7 +5,6 @@ package watch
 
 import (
 	"fmt"
-	"math"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -66,8 +65,7 @@ type loss struct {
 	minSize int64
 	// owner, unless it is nil, is a file that does not count as a copy.
 	owner *watchedFile
-	// missingName, unless it is "", is that of a missing journal. A copy of its receipts shows that it was compressed or
-	// replaced, and not moved.
+	// missingName, unless it is "", is that of a missing journal, which a copy of its receipts can end.
 	missingName string
 }
 
@@ -98,7 +96,7 @@ func (index markerIndex) replaceMarkers(file *watchedFile, markers []*marker) {
 func (index markerIndex) noteCopies(file *watchedFile, receipts []importer.JournalReceipt, isArchive bool) {
 	size := file.Status.Size
 	if isArchive {
-		size = math.MaxInt64
+		size = archiveSize
 	}
 	noteCopy := func(found *marker) {
 		for _, original := range index[found.Key] {
@@ -262,8 +260,7 @@ func (w *Watcher) settleLosses() error {
 	gaps := map[period]string{}
 	for _, lost := range w.losses {
 		switch age := time.Since(lost.foundAt); {
-		case areCopied(lost.markers, lost.foundAt.Add(-copyDelay), lost.minSize):
-			w.state.Missing.removeNames(func(name string) bool { return name == lost.missingName })
+		case w.settleByCopy(lost):
 		case age < rotationDelay || age < copyDelay && time.Since(idleSince) < rotationDelay,
 			age < dayEndMargin && isReading:
 			waiting = append(waiting, lost)

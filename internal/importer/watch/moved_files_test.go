@@ -109,7 +109,7 @@ func TestWriteToAFileThatLeftTheDirectoryMeanwhileIsSavedOrAGap(t *testing.T) {
 
 func TestEachDayIsAGapUntilAMissingJournalHasASuccessor(t *testing.T) {
 	for names, isSuccessor := range map[[2]string]bool{
-		{"journal", "journal"}: true, {"20260113.jsonl", "20260115.jsonl"}: true, {"shift9", "shift10"}: true,
+		{"journal", "journal"}: true, {"20260113.jsonl", "20260115.jsonl"}: true,
 		{"journal", "other"}: false, {"20260113.jsonl", "other.1"}: false, {"journal", "20260115.jsonl"}: false,
 	} {
 		expected := []cell.Day{-1, 0, 1, 2}

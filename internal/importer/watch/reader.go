@@ -313,6 +313,7 @@ func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal, omit
 	w.indexPending(file)
 	if last != nil {
 		w.markJournal(file)
+		w.noteLanes(file, receipts)
 		w.noteSuccessor(file)
 		w.markers.replaceMarkers(file, append(markers, newReceiptMarker(last)))
 	}

@@ -107,7 +107,7 @@ func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint
 			shift := saved.getTime().Sub(instant).Round(zoneStep)
 			if saved.Scheme != current.Scheme && saved.ID != current.ID && saved.Totals == current.Totals &&
 				shift.Abs() <= maxZoneShift && mapping.CanBeSameTime(saved.getTime(), instant.Add(shift)) &&
-				(shift == 0 || saved.Lane == current.Lane || saved.Lane == 0 || current.Lane == 0) {
+				(shift == 0 && saved.Scheme != mixedScheme || saved.Lane == current.Lane || saved.Lane == 0 || current.Lane == 0) {
 				return false, &saved
 			}
 		}

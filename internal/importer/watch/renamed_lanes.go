@@ -24,6 +24,8 @@ type laneChange struct{ lane, savedLane uint32 }
 type laneMatch struct {
 	laneChange
 	receipt *importer.JournalReceipt
+	// savedScheme is that of the other receipt's fingerprint.
+	savedScheme uint32
 }
 
 // pendingReceipt is a receipt of a file that is not saved yet, because it may grow.
@@ -93,7 +95,7 @@ func (w *Watcher) listLaneMatches(receipts []importer.JournalReceipt) (matches [
 			}
 			current := w.buildFingerprint(r)
 			if saved.Lane != current.Lane && saved.Totals == current.Totals && !w.isSaved(r) {
-				matches = append(matches, laneMatch{laneChange{current.Lane, saved.Lane}, r})
+				matches = append(matches, laneMatch{laneChange{current.Lane, saved.Lane}, r, saved.Scheme})
 			}
 		}
 	}
@@ -113,7 +115,8 @@ func countCovered(instants, others []time.Time) (count int) {
 
 // listRenamedReceipts returns the matches of each change that, on some UTC day, most receipts of one of its lanes have,
 // or most of both in the period that both cover.
-// Fewer than minRenamedCount count only at the start of a content that was written after their time, as an export is.
+// Fewer than minRenamedCount count only at the start of a content that was written after their time, as an export is,
+// or in a file that was begun under another scheme, whose ids can have hidden the change.
 func (w *Watcher) listRenamedReceipts(
 	file *watchedFile, receipts []importer.JournalReceipt,
 ) (renamed []laneMatch) {
@@ -127,7 +130,7 @@ func (w *Watcher) listRenamedReceipts(
 	}
 	getLaneDay := func(r *importer.JournalReceipt) laneDay { return laneDay{r.Lane, cell.GetDay(r.Time.UTC())} }
 	matches := w.listLaneMatches(receipts)
-	readTimes, matchCounts, isExported := map[laneDay][]time.Time{}, map[changeDay]int{}, map[changeDay]bool{}
+	readTimes, matchCounts, needsNoCount := map[laneDay][]time.Time{}, map[changeDay]int{}, map[changeDay]bool{}
 	for index := 0; index < len(receipts) && matches != nil; index++ {
 		key := getLaneDay(&receipts[index])
 		readTimes[key] = append(readTimes[key], receipts[index].Time)
@@ -135,14 +138,15 @@ func (w *Watcher) listRenamedReceipts(
 	for _, match := range matches {
 		key := changeDay{match.laneChange, getLaneDay(match.receipt)}
 		matchCounts[key]++
-		isExported[key] = isExported[key] ||
+		hasChangedScheme := file.Scheme != 0 && file.Scheme != w.scheme && match.savedScheme == w.scheme
+		needsNoCount[key] = needsNoCount[key] || hasChangedScheme ||
 			file.Position.End == 0 && file.Unread.First.Sub(match.receipt.Time) > maxWriteTime
 	}
 	isEvident := map[laneChange]bool{}
 	for key, count := range matchCounts {
 		read, saved := readTimes[key.laneDay], w.listLaneTimes(key.savedLane, key.day)
 		overlapCount := max(countCovered(read, saved), countCovered(saved, read))
-		if (count >= minRenamedCount || isExported[key]) && 2*count > min(len(read), len(saved), overlapCount) {
+		if (count >= minRenamedCount || needsNoCount[key]) && 2*count > min(len(read), len(saved), overlapCount) {
 			isEvident[key.laneChange] = true
 		}
 	}

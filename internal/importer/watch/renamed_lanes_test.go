@@ -146,3 +146,26 @@ func TestLaneRenamedBesideAPendingReceiptSavesNoReceiptAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestRenamedLaneThatIsInNoIDMakesNoGap(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendText(".mapping", "receipt_scope: day\n")
+		f.appendText("first", header+formatRows(1, 2))
+		f.startWatcher()
+		f.requireSaved(0, "20260113-1:100", false)
+		f.writeText("second", header+formatLaneRows("POS01", 1, 2))
+		f.requireSaved(2*idleTimeout, "20260113-2:100", true)
+	})
+}
+
+func TestPendingReceiptOfARenamedLaneCountsOnceAfterItsIDGetsALane(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendText(".mapping", "receipt_scope: day\n")
+		f.appendText("first", header+formatRows(1, 2))
+		f.appendText("second", header+formatLaneRows("POS01", 1, 2))
+		f.startWatcher()
+		f.requireSaved(0, "20260113-1:100", false)
+		f.restartWithMapping(mappingText)
+		f.requireSaved(2*idleTimeout, "gap 2:100", true)
+	})
+}

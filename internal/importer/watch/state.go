@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"strings"
 	"time"
 
@@ -79,6 +80,8 @@ type fileRecord struct {
 	Unreadable period `json:"unreadable,omitzero"`
 	// Markers has the receipts by which to recognize a copy of the file: the pending ones, and the last.
 	Markers []*marker `json:"markers,omitzero"`
+	// Lanes has the hashes of the lanes of its receipts, by which to recognize its successor.
+	Lanes []uint32 `json:"lanes,omitzero"`
 	// Mapping is the hash of the mapping of the last read. Scheme is that of the saved receipts, or mixedScheme, or 0.
 	Mapping uint64 `json:"mapping,omitzero"`
 	Scheme  uint32 `json:"scheme,omitzero"`
@@ -186,13 +189,14 @@ func (w *Watcher) saveState(isFinal bool) error {
 	for _, lost := range w.losses {
 		w.state.Doubt = w.state.Doubt.join(lost.period)
 	}
-	if !w.state.Doubt.isEmpty() && (w.state.Doubt != w.savedState.Doubt || w.state.Missing != w.savedState.Missing) {
+	if !w.state.Doubt.isEmpty() &&
+		(w.state.Doubt != w.savedState.Doubt || !reflect.DeepEqual(w.state.Missing, w.savedState.Missing)) {
 		w.savedState.Doubt, w.savedState.Missing = w.state.Doubt, w.state.Missing
 		stageValue(directoryAnnotation, w.savedState)
 	}
 	timeless := w.state
 	timeless.StoreTime, timeless.SystemTime = w.savedState.StoreTime, w.savedState.SystemTime
-	isDue := isFinal || timeless != w.savedState ||
+	isDue := isFinal || !reflect.DeepEqual(timeless, w.savedState) ||
 		w.state.SystemTime.Sub(w.savedState.SystemTime).Abs() >= saveInterval ||
 		w.state.StoreTime.Sub(w.savedState.StoreTime).Abs() >= saveInterval
 	for _, file := range w.files {
