@@ -7,4 +7,5 @@
 - **Privacy.** The first draft asked whether the totals have more refunds. A remote caller could have searched for a withheld refund with that sign, so only equality counts. Each of its three changes a day now tests the refunds apart from the other fields.
 - **Cost.** If that refund is never sent, the window stays unverified.
 - **What remains.** Before the totals arrive, an ordinary restart gives the same input. Flagging both would flag a window after every restart, and for good in a store that sends no totals. `gateway.TestRefundThatADowntimeDropsFlagsItsSaleWithoutTotals` is marked.
+- **Failed attempt.** Flagging the revisable days after each downtime of 10 minutes or more passes the marked test. It fails 14 other tests of the package, which require that a downtime or a clock jump leaves the earlier days exact. One such outage would cost a store without totals two correction windows, and a shorter one can still drop a refund. It was not kept.
 - **Tests.** `gateway.TestTotalsThatShowARefundOfADowntimeFlagTheDayOfItsSale`, `gateway.TestTotalsThatShowARefundOfALanesDowntimeFlagTheDayOfItsSale`

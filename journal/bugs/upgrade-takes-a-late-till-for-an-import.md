@@ -12,4 +12,6 @@
 
 **Open.** A till that uploaded plain numbers nightly leaves the same log as an import. Taking the series for its own [hid a lost refund](series-of-ids-removed-flags.md), so both are flagged, and the second test is marked.
 
+The [rule on numbers](import-and-till-share-a-letter.md) was not extended to plain ones: two sources that both count from 1 overlap by chance, and the marked test's till does not continue its numbers.
+
 **Tests.** `gateway.TestOneLateSaleMakesNoUnmarkedImport`, `gateway.TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport`.

@@ -15,3 +15,5 @@
 **Open.** A few anonymous copies hide among the chance pairs of a busy store: of 1,000 receipts with five prices, 30 copies are noticed and 2 are not. Two lanes that sell the same in one second give the same lines, and flagging each such pair would flag every day of that store.
 
 **Refuted in part** by a second developer (a model): the lines are not the same, since a copy's id mostly ends in the same receipt number. Pairs that share it are now counted too, and the 2 copies are noticed (`gateway.TestFewWatchedCopiesInABusyStoreFlagTheirDay`). The argument stands for unrelated ids, such as UUIDs. `gateway.TestFewWatchedCopiesUnderOtherNumbersFlagTheirDay` is marked.
+
+**Measured.** The marked test's day has 9 pairs, of which chance predicts 6.6. A day of `gateway.TestBusyLanesOfTwoOriginsAreNoCopies`, which has no copy, has 10, of which it predicts 6.8. So no threshold on the pairs separates them.
