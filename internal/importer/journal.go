@@ -40,6 +40,7 @@ type JournalReceipt struct {
 	RejectionCode string
 	// IsUndated is set if it has no readable time. Time is then that of the read.
 	IsUndated bool
+	Anchor    JournalAnchor
 	// RefundTimes has the starts of the first and last possible days of a rejected one that can refund any receipt.
 	RefundTimes []time.Time
 	// MayGrow is set if the till can still append rows of this receipt.
@@ -240,7 +241,7 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 		}
 		addReceipt(added, e.FileLines)
 	}
-	listDays := i.newDayLister(i.GetBusinessDay(now))
+	listDays, identifyRejection := i.newDayLister(i.GetBusinessDay(now)), i.newRejectionIdentifier(p)
 	for _, r := range i.rejections {
 		added := JournalReceipt{ID: r.ID, Time: cmp.Or(r.Time, now), RejectionCode: r.Code, IsUndated: r.Time.IsZero()}
 		days := listDays(&r)
@@ -250,11 +251,8 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 		if r.LacksOriginal && len(days) > 0 {
 			added.RefundTimes = []time.Time{getDayStart(i.Settings, slices.Min(days)), getDayStart(i.Settings, slices.Max(days))}
 		}
-		cause := r.ReportID
-		if r.ID == "" || r.Time.IsZero() { // Its report id depends on its line in the window.
-			record := p.findRecord(r.Lines[0])
-			cause = fmt.Sprint(r.File, p.getRange(record.start, record.end)[0])
-		}
+		cause, anchor := identifyRejection(&r)
+		added.Anchor = anchor
 		for _, day := range slices.Compact(slices.Sorted(slices.Values(days))) {
 			added.Lines = append(added.Lines, EncodeGapLine(cause, "", getDayStart(i.Settings, day)))
 		}

@@ -4,8 +4,12 @@
 
 **Symptom.** A watched journal has a torn void. The operator records it again and resolves its rejections. The next copy-and-truncate, or a compressed rotation, flags the earlier days again.
 
-**Cause.** For a record without an id or a time, `listJournalReceipts` derives the ids of the gap lines from the file's name and the record's offset. The copy has another name, so its gap lines are new rejections.
+**Cause.** For a record without an id or a time, `listJournalReceipts` derived the ids of the gap lines from the file's name and the record's offset. The copy has another name, so its gap lines were new rejections. Its fingerprint was also dated by the read, so a later copy would not have found it.
 
-**Open.** No fix was tried. Proposed: derive the ids from a keyed hash of the content up to the record's end, and find that fingerprint independently of the time of the read, which dates an undated record now. The offset alone is not enough: two files can have torn records at one offset, and resolving the first would hide the second.
+**Fix.** Such a record is identified by its offset and by the receipt above it. Its fingerprint has that receipt's time, and a keyed hash of both texts.
 
-**Test.** `watch.TestRotatedCopyOfAnUndatedRejectionSavesNoNewGap` is marked.
+**Not built.** The offset alone: two files can have torn records at one offset, and resolving the first would hide the second. A hash of all text before the record: a window has only the end of that text.
+
+**Cost.** A record above a file's first receipt is still identified by the file's name, since two days' files can start with the same fragment. Its copy flags those days again.
+
+**Tests.** `watch.TestRotatedCopyOfAnUndatedRejectionSavesNoNewGap`, `watch.TestEqualFragmentAfterAnotherReceiptIsANewGap`.

@@ -54,8 +54,11 @@ func (w *Watcher) hashSecret(text []byte) uint64 {
 func (w *Watcher) hashLane(lane string) uint32 { return uint32(w.hashSecret([]byte(lane))) | 1 }
 
 func (w *Watcher) buildFingerprint(r *importer.JournalReceipt) fingerprint {
-	content := w.hashSecret(bytes.Join(r.Lines, nil))
-	built := fingerprint{UnixTime: r.Time.Unix(), Number: content, ID: content, Content: content}
+	content, instant := w.hashSecret(bytes.Join(r.Lines, nil)), r.Time
+	if r.Anchor.Identity != nil { // Its lines and time depend on when it is read.
+		content, instant = w.hashSecret(r.Anchor.Identity), r.Anchor.Time
+	}
+	built := fingerprint{UnixTime: instant.Unix(), Number: content, ID: content, Content: content}
 	if r.Number == "" || r.RejectionCode != "" {
 		return built
 	}
@@ -72,7 +75,7 @@ func (w *Watcher) buildFingerprint(r *importer.JournalReceipt) fingerprint {
 // compareReceipt reports whether the receipt of current is saved, or else the saved one that it may repeat under
 // another id. The gateway compares the copies that have one id.
 func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint) (isSaved bool, similar *fingerprint) {
-	for _, saved := range w.fingerprints.listByNumber(current.Number, r.Time) {
+	for _, saved := range w.fingerprints.listByNumber(current.Number, current.getTime()) {
 		isSameLane := saved.Lane == current.Lane || saved.Lane == 0 || current.Lane == 0
 		isSameSecond, hasSameTotals := saved.UnixTime == current.UnixTime, saved.Totals == current.Totals
 		switch {
@@ -211,7 +214,7 @@ func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, cur
 	}
 	switch {
 	case isSaved:
-		w.fingerprints.markRepeated(r.Time, w.state.StoreTime)
+		w.fingerprints.markRepeated(current.getTime(), w.state.StoreTime)
 		return nil, current, ""
 	case similar != nil:
 		return r.Lines, current, "it may repeat a saved receipt under another id, or as a cancelled one"

@@ -2,9 +2,9 @@ package watch
 
 import (
 	"slices"
+	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
+	"time"
 )
 
 func TestReturnUnderARenamedLaneFlagsASaleBeforeTheOverlap(t *testing.T) {
@@ -34,22 +34,39 @@ func TestReturnUnderARenamedLaneFlagsASaleBeforeTheOverlap(t *testing.T) {
 
 // A gap line with a new id is a new rejection at the gateway, even if the operator has resolved the earlier one.
 func TestRotatedCopyOfAnUndatedRejectionSavesNoNewGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the copy saved the new line`) {
-		return
+	const tornVoid = `{"id":"void-1","type":"void","orig` + "\n"
+	for _, encodeCopy := range []func(string) string{strings.Clone, compressText} {
+		for _, delay := range []time.Duration{0, 7 * oneDay} {
+			runFixture(t, func(f *fixture) {
+				f.appendText("till.jsonl", formatLines(1))
+				f.startWatcher()
+				f.requireSaved(0, "1:100", true)
+				f.appendText("till.jsonl", tornVoid+formatLines(2))
+				f.requireGaps(2*idleTimeout, 0)
+				f.kill()
+				f.saved, f.lines, f.refundGapTimes, f.checkedRefundGapCount = nil, nil, nil, 0
+				f.clockLead.Add(int64(delay))
+				f.startWatcher()
+				f.writeText("till.jsonl.1", encodeCopy(f.readText("till.jsonl")))
+				f.writeText("till.jsonl", "")
+				f.requireSaved(3*rotationDelay, "", true)
+			})
+		}
 	}
+}
+
+func TestEqualFragmentAfterAnotherReceiptIsANewGap(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		f.appendText("till.jsonl", formatLines(1))
 		f.startWatcher()
-		f.requireSaved(0, "1:100", true)
-		f.appendText("till.jsonl", `{"id":"void-1","type":"void","orig`+"\n"+formatLines(2))
-		f.requireGaps(2*idleTimeout, 0)
-		earlierLines := slices.Clone(f.lines)
-		f.writeText("till.jsonl.1", f.readText("till.jsonl"))
-		f.writeText("till.jsonl", "")
-		f.requireGaps(3*rotationDelay, 0)
-		for _, line := range f.lines {
-			if !slices.ContainsFunc(earlierLines, func(earlier []byte) bool { return slices.Equal(earlier, line) }) {
-				t.Errorf("the copy saved the new line %s, expected none", line)
+		for number := 1; number <= 3; number += 2 {
+			earlierLines := f.lines
+			f.lines = nil
+			f.writeText("till.jsonl", formatLines(number)+`{"id":`+"\n"+formatLines(number+1))
+			f.requireGaps(2*dayEndMargin, 0)
+			for _, line := range f.lines {
+				if slices.ContainsFunc(earlierLines, func(earlier []byte) bool { return slices.Equal(earlier, line) }) {
+					t.Errorf("the second content saved %s again, expected a gap line with a new id", line)
+				}
 			}
 		}
 	})
