@@ -14,6 +14,6 @@
 
 **Second fix.** A new `till102.csv` of another till still succeeded `till101.csv`, as `shift10` succeeds `shift9`, and so did `till-bakery-DATE.csv` for `till-front-DATE.csv`. A file's record now keeps its lanes, and a successor needs one of them. If either file has none, as with most JSON Lines, the names may differ only in a date, a UUID or a number of six or more digits.
 
-**Its cost.** Without lanes, `shift10` and a name with a short random id need a successor by hand, so three test cases of that kind now have lanes. Two tills without lanes whose names differ only in a long number still pass for one: refusing that would also refuse every timestamp.
+**Its cost.** Without lanes, `shift10` and a name with a short random id need a successor by hand, so three test cases of that kind now have lanes. Two tills without lanes whose names differ only in a long number still pass for one: refusing that would also refuse every timestamp. `watch.TestJournalOfATillWithAnotherLongNumberIsNoSuccessor` is marked.
 
 **Tests.** `watch.TestOnlyAFileOfItsSeriesSucceedsAMissingJournal`, `watch.TestOnlyAFileWithItsLaneSucceedsAMissingJournal`, `watch.TestNewJournalOfAnotherNumberedTillIsNoSuccessor`.

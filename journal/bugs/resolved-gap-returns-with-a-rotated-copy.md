@@ -10,6 +10,6 @@
 
 **Not built.** The offset alone: two files can have torn records at one offset, and resolving the first would hide the second. A hash of all text before the record: a window has only the end of that text.
 
-**Cost.** A record above a file's first receipt is still identified by the file's name, since two days' files can start with the same fragment. Its copy flags those days again.
+**Cost.** A record above a file's first receipt is still identified by the file's name, since two days' files can start with the same fragment. Its copy flags those days again. `watch.TestRotatedCopyOfALeadingFragmentSavesNoNewGap` is marked.
 
 **Tests.** `watch.TestRotatedCopyOfAnUndatedRejectionSavesNoNewGap`, `watch.TestEqualFragmentAfterAnotherReceiptIsANewGap`.

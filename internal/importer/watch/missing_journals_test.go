@@ -175,3 +175,14 @@ func TestJournalThatIsMovedBesideACompressedCopyIsMissing(t *testing.T) {
 	}
 	runFixture(t, func(f *fixture) { f.copyAndMoveJournal(map[string]string{"journal.gz": compressText(formatLines(1))}) })
 }
+
+// The files equal those of one till that numbers its journals.
+func TestJournalOfATillWithAnotherLongNumberIsNoSuccessor(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[-1 0\] are gaps, expected \[-1 0 1\]`) {
+		return
+	}
+	runFixture(t, func(f *fixture) {
+		f.loseJournal("400101.jsonl")
+		f.requireSuccessor("400102.jsonl", formatLines(2), false)
+	})
+}

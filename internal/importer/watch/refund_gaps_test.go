@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestReturnUnderARenamedLaneFlagsASaleBeforeTheOverlap(t *testing.T) {
@@ -69,5 +71,20 @@ func TestEqualFragmentAfterAnotherReceiptIsANewGap(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestRotatedCopyOfALeadingFragmentSavesNoNewGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `saved "gap.*expected ""`) {
+		return
+	}
+	runFixture(t, func(f *fixture) {
+		f.startWatcher()
+		f.appendText("till.jsonl", `{"id":`+"\n"+formatLines(1))
+		f.requireGaps(2*idleTimeout, -1, 0)
+		f.saved, f.checkedRefundGapCount = nil, len(f.refundGapTimes)
+		f.writeText("till.jsonl.1", f.readText("till.jsonl"))
+		f.writeText("till.jsonl", "")
+		f.requireSaved(3*rotationDelay, "", true)
 	})
 }

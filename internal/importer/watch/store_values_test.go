@@ -37,6 +37,7 @@ func TestChangedStoreValueIsNoticedInAnUnorderedFile(t *testing.T) {
 	for _, c := range []struct{ name, records, expected string }{
 		{"by lane", "Main,1,15:00 Main,2,09:00 Centre,2,12:00 Centre,2,13:00", "2-20260113-2:100 1:100"},
 		{"late own time", "Main,1,09:00 Main,1,15:00 Main,1,10:00 Centre,1,11:00 Centre,1,12:00", "1:100 2:100 3:100"},
+		{"newest first", "Centre,1,15:00 Centre,1,14:00 Main,1,13:00 Main,1,12:00", "3:100 4:100"},
 		{"early new time", "Main,1,12:00 Centre,1,13:00 Centre,1,09:00", "1:100"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
