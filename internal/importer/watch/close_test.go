@@ -23,3 +23,12 @@ func TestCloseEndsOnlyTheReceiptsOfItsDay(t *testing.T) {
 		f.requireSaved(idleTimeout, "3-20260115-4:200", true)
 	})
 }
+
+func TestCloseOfADayThatHasNotEndedCutsNoReceipt(t *testing.T) {
+	runWatcher(t, func(f *fixture) {
+		f.requireSuccess(f.watcher.FlushDay(f.Context(), f.getDay(saleTime)))
+		f.requireSaved(2*rotationDelay, "", false)
+		f.appendText("journal", formatRows(2))
+		f.requireSaved(idleTimeout, "2:200", true)
+	})
+}

@@ -236,11 +236,16 @@ func TestFileWithTwoNamesBecomesIdle(t *testing.T) {
 func TestCloseWaitsForTheLastReceipts(t *testing.T) {
 	runWatcher(t, func(f *fixture) {
 		f.appendText("journal", formatRows(3))
+		f.clockLead.Store(int64(oneDay))
 		f.requireSuccess(f.watcher.FlushDay(f.Context(), f.getDay(saleTime)))
 		if saved := strings.Join(f.saved, " "); saved != "2:100 3:100" {
 			f.Fatalf("the close follows %q, expected every receipt", saved)
 		}
-		f.appendText("journal", formatRows(4)[:30])
+	})
+	runWatcher(t, func(f *fixture) {
+		f.appendText("journal", formatRows(3)[:30])
+		f.requireSaved(0, "", false)
+		f.clockLead.Store(int64(oneDay))
 		if f.watcher.FlushDay(f.Context(), f.getDay(saleTime)) == nil {
 			f.Fatal("the close has overtaken a cut row")
 		}

@@ -71,9 +71,13 @@ func (w *Watcher) publishStatus(through time.Time, problem error) error {
 }
 
 // FlushDay waits until the receipts of day that the files had at the call are saved. The call asserts that the tills
-// have ended that day, so an idle file's last receipts no longer wait for the night. It is safe for concurrent use.
+// have ended that day, so an idle file's last receipts no longer wait for the night. A gateway refuses that assertion
+// before the day's end, so such a call changes nothing. It is safe for concurrent use.
 func (w *Watcher) FlushDay(ctx context.Context, day cell.Day) error {
 	start, end := w.status.Load().calendar.GetDayBounds(day)
+	if w.sink.GetTime().Before(end) {
+		return nil
+	}
 	request := &closeRequest{end, time.Now()}
 	w.closeRequest.Store(request)
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
