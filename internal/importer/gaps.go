@@ -73,17 +73,20 @@ func (s reportSet) add(r *receipt.RejectedRecord, day cell.Day, originalIDs []st
 // which isReported is true.
 func (p *importPlan) listOriginalIDs(r *receipt.RejectedRecord, isReported func(cell.Day) bool) (ids []string) {
 	for _, id := range r.OriginalIDs {
-		gatewayID := cmp.Or(p.translateOriginalID(id), id)
-		day, _ := receipt.ParseID(id).GetDay()
-		day = cmp.Or(p.getEntryDays()[id], day)
-		if recorded := p.recorded.byID[gatewayID]; recorded != nil {
-			day = p.GetBusinessDay(recorded.time)
-		}
-		if !isReported(day) {
-			ids = append(ids, gatewayID)
+		if !isReported(p.findOriginalDay(id)) {
+			ids = append(ids, cmp.Or(p.translateOriginalID(id), id))
 		}
 	}
 	return ids
+}
+
+// findOriginalDay returns the business day of the original with id, or a day without entries if that is unknown.
+func (p *importPlan) findOriginalDay(id string) cell.Day {
+	if recorded := p.recorded.byID[cmp.Or(p.translateOriginalID(id), id)]; recorded != nil {
+		return p.GetBusinessDay(recorded.time)
+	}
+	day, _ := receipt.ParseID(id).GetDay()
+	return cmp.Or(p.getEntryDays()[id], day)
 }
 
 // buildRejectionReports returns the reports of the plan's rejections.
@@ -123,9 +126,12 @@ func (p *importPlan) buildRejectionReports(today cell.Day) reportSet {
 }
 
 // buildDayReports returns a report for each day of entries, which are valid and not recorded. An import that has the
-// same receipts on that day resolves it. A void of another day's receipt has its own, since totals do not end that.
+// same receipts on that day resolves it. A refund of another day's receipt has its own, since a later import can record
+// and verify that day without it.
 func (p *importPlan) buildDayReports(entries []*receipt.Entry, message string) reportSet {
 	reports, counts, hashDays := reportSet{}, countPartsByDay(entries), sync.OnceValue(p.hashDays)
+	// links has the refunds whose originals are among the days of entries, and lastRefundDays their last day by that day.
+	links, lastRefundDays := reportSet{}, map[cell.Day]cell.Day{}
 	for day := range counts {
 		reports.add(&receipt.RejectedRecord{ReportID: receipt.FormatReportID(hashDays()[day])}, day, nil, message)
 	}
@@ -133,6 +139,22 @@ func (p *importPlan) buildDayReports(entries []*receipt.Entry, message string) r
 		r := e.BuildRecord(receipt.CodeReported, "")
 		if ids := p.listOriginalIDs(&r, func(day cell.Day) bool { return counts[day] > 0 }); ids != nil {
 			reports.add(&r, e.GetDay(), ids, message)
+		}
+		for _, id := range r.OriginalIDs {
+			if day := p.findOriginalDay(id); day != e.GetDay() && counts[day] > 0 {
+				links.add(&r, e.GetDay(), []string{cmp.Or(p.translateOriginalID(id), id)}, message)
+				lastRefundDays[day] = max(lastRefundDays[day], e.GetDay())
+			}
+		}
+	}
+	if len(links) <= maxReportCount {
+		maps.Copy(reports, links)
+		return reports
+	}
+	for originalDay, refundDay := range lastRefundDays { // A day then waits for the last day that refunds it.
+		id := receipt.FormatReportID(hashDays()[refundDay]) + voidSuffix
+		for _, day := range []cell.Day{originalDay, refundDay} {
+			reports[client.RejectedReceipt{ID: id, Date: day.String(), IsVoid: true}] = message
 		}
 	}
 	return reports

@@ -99,3 +99,20 @@ func TestMalformedJournalRecordKeepsWhatIsReadableOfItsLink(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedReturnFlagsItsRefusedSaleUntilItIsRecorded(t *testing.T) {
+	for _, count := range []int{1, maxReportCount + 1} {
+		sales, returns := linkHeader, linkHeader
+		for number := 1; number <= count; number++ {
+			sales += fmt.Sprintf("1,%d,2027-01-01 10:00:07,,milk,1,7.00,sale,,,\n", number)
+			returns += fmt.Sprintf("2,%d,2027-01-04 11:00:07,,milk,1,7.00,return,%[1]d,1,2027-01-01\n", number)
+		}
+		s := newTestStore(t, testCatalog)
+		must(s.withTotals("2027-01-01,1,0,1\n2027-01-04,0,1,0").importFiles(linkMapping, sales, returns))
+		must(s.withTotals(fmt.Sprintf("2027-01-01,%d,0,%d", 700*count, count)).importFiles(linkMapping, sales))
+		s.checkExactness("2027-01-01", false)
+		must(s.withTotals(fmt.Sprintf("2027-01-04,0,%d,0", 700*count)).importFiles(linkMapping, returns))
+		s.checkExactness("2027-01-01", true)
+		s.checkExactness("2027-01-04", true)
+	}
+}
