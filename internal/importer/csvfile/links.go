@@ -53,6 +53,9 @@ func (r *csvReader) estimateShiftedLink() receipt.TillLine {
 
 // EstimateMalformedLink is estimateLink for a line that the reader cannot divide into the fields of header.
 func EstimateMalformedLink(m *mapping.Mapping, line, header string) receipt.TillLine {
+	if strings.Contains(line, "\x00") && m.HasLinkColumn() { // It can stand for any rows.
+		return receipt.UnknownLink
+	}
 	splitFields := func(text string) []string { return delimiterPattern.Split(strings.ReplaceAll(text, `"`, ""), -1) }
 	return estimateFieldsLink(m, splitFields(line), len(splitFields(header)))
 }
