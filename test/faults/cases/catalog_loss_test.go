@@ -117,23 +117,37 @@ func TestInitAfterALossReusesNoRevision(t *testing.T) {
 	}
 }
 
+// The edit precedes the other gateway's reconnection or follows its resend. In between, that store is unavailable, and
+// an unconfirmed removal is refused.
 func TestStoreThatInitRemovesAfterALossIsExpected(t *testing.T) {
-	f := startFixture(t, fixtureOptions{})
-	f.installAggregatorBundles()
-	for _, s := range f.stores {
-		s.tradeUntil(getTime(1, 7))
-		s.closeDay(0)
-		s.waitUntilAcked()
+	for name, hasResent := range map[string]bool{"before the reconnection": false, "after the resend": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, fixtureOptions{})
+			f.installAggregatorBundles()
+			for _, s := range f.stores {
+				s.tradeUntil(getTime(1, 7))
+				s.closeDay(0)
+				s.waitUntilAcked()
+			}
+			trading, removed := f.stores[0], f.stores[1]
+			removed.Kill()
+			trading.Link.Cut()
+			f.Chain.Stores = f.Chain.Stores[:1]
+			f.runInitAfterALoss()
+			f.requireNoError(f.StartAggregators(f.ctx))
+			tradeAndSync := func() {
+				trading.Link.Restore()
+				trading.recordHours(1)
+				trading.waitUntilAcked()
+			}
+			if hasResent {
+				tradeAndSync()
+			}
+			f.applyChain()
+			tradeAndSync()
+			f.requireChainStatus(0, "partial")
+		})
 	}
-	trading, removed := f.stores[0], f.stores[1]
-	removed.Kill()
-	f.Chain.Stores = f.Chain.Stores[:1]
-	f.runInitAfterALoss()
-	f.requireNoError(f.StartAggregators(f.ctx))
-	f.applyChain()
-	trading.recordHours(1)
-	trading.waitUntilAcked()
-	f.requireChainStatus(0, "partial")
 }
 
 // That release gives a category that is listed again no product code, so repeating its edits would give other codes.
