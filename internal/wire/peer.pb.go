@@ -1098,9 +1098,12 @@ type Entry struct {
 	WasEmpty bool `protobuf:"varint,11,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
 	// The XXH3-64 of the sorted ids, joined by commas, of the replicas that the shard has left without any move that the
 	// sender has seen, or 0. A replica resets it once it has seen a ready majority. It is never saved.
-	SkippedFrom   uint64 `protobuf:"fixed64,12,opt,name=skipped_from,json=skippedFrom,proto3" json:"skipped_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkippedFrom uint64 `protobuf:"fixed64,12,opt,name=skipped_from,json=skippedFrom,proto3" json:"skipped_from,omitempty"`
+	// Summary.history_id and Summary.final_retirement of that version, or 0 from an earlier release.
+	HistoryId       uint64 `protobuf:"fixed64,13,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	FinalRetirement uint64 `protobuf:"varint,14,opt,name=final_retirement,json=finalRetirement,proto3" json:"final_retirement,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -1213,6 +1216,20 @@ func (x *Entry) GetWasEmpty() bool {
 func (x *Entry) GetSkippedFrom() uint64 {
 	if x != nil {
 		return x.SkippedFrom
+	}
+	return 0
+}
+
+func (x *Entry) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Entry) GetFinalRetirement() uint64 {
+	if x != nil {
+		return x.FinalRetirement
 	}
 	return 0
 }
@@ -1479,7 +1496,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bPREPARED\x10\x02\x12\r\n" +
 	"\tCOMMITTED\x10\x03\x12\x0e\n" +
 	"\n" +
-	"CANCELLING\x10\x04\"\xf3\x02\n" +
+	"CANCELLING\x10\x04\"\xbd\x03\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1494,7 +1511,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x06digest\x18\n" +
 	" \x01(\x06R\x06digest\x12\x1b\n" +
 	"\twas_empty\x18\v \x01(\bR\bwasEmpty\x12!\n" +
-	"\fskipped_from\x18\f \x01(\x06R\vskippedFrom\"\x92\x01\n" +
+	"\fskipped_from\x18\f \x01(\x06R\vskippedFrom\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\r \x01(\x06R\thistoryId\x12)\n" +
+	"\x10final_retirement\x18\x0e \x01(\x04R\x0ffinalRetirement\"\x92\x01\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x121\n" +

@@ -309,8 +309,12 @@ type Summary struct {
 	IsClockAhead bool `protobuf:"varint,31,opt,name=is_clock_ahead,json=isClockAhead,proto3" json:"is_clock_ahead,omitempty"`
 	// Set only by a restore: the revision of the store's retirement, under which the backup found no later version.
 	FinalRetirement uint64 `protobuf:"varint,32,opt,name=final_retirement,json=finalRetirement,proto3" json:"final_retirement,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Equal in all states that continue each other: a writer takes it from the state over which its epoch was granted,
+	// or else that state's writer, or else its own claimant. 0 from a gateway of 0.5.0. Like epoch, it is no part of a
+	// version's content.
+	HistoryId     uint64 `protobuf:"fixed64,33,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -528,6 +532,13 @@ func (x *Summary) GetIsClockAhead() bool {
 func (x *Summary) GetFinalRetirement() uint64 {
 	if x != nil {
 		return x.FinalRetirement
+	}
+	return 0
+}
+
+func (x *Summary) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -1227,7 +1238,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xf5\b\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\x94\t\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1259,7 +1270,9 @@ const file_state_proto_rawDesc = "" +
 	"\vlane_digest\x18( \x01(\aR\n" +
 	"laneDigest\x12$\n" +
 	"\x0eis_clock_ahead\x18\x1f \x01(\bR\fisClockAhead\x12)\n" +
-	"\x10final_retirement\x18  \x01(\x04R\x0ffinalRetirement\"\xfc\x03\n" +
+	"\x10final_retirement\x18  \x01(\x04R\x0ffinalRetirement\x12\x1d\n" +
+	"\n" +
+	"history_id\x18! \x01(\x06R\thistoryId\"\xfc\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +

@@ -214,6 +214,7 @@ func (p *Protocol) startEpoch(epoch uint64, central *wire.Summary, fromVersion u
 	}
 	p.grant, p.heldThrough = nil, p.source.GetSummary().GetReleasedThrough()
 	p.epoch, p.previousEpoch, p.fromVersion, p.supersededCount = epoch, epoch, fromVersion, 0
+	p.historyID = cmp.Or(central.GetHistoryId(), central.GetWriter(), p.claimant)
 	p.announcer, p.base, p.ackedGaps = announcer{exposed: central}, baseState{summary: central}, central.GetGaps()
 	return nil
 }

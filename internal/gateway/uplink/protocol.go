@@ -40,6 +40,7 @@ type Protocol struct {
 
 	epoch           uint64 // The epoch that this process writes in, or 0 while it must claim one.
 	previousEpoch   uint64 // The last epoch that this process wrote in.
+	historyID       uint64 // The Summary.history_id of epoch.
 	sent            crdt.Head
 	fromVersion     uint64
 	adopted         *wire.Manifest // Of the central state that this process has restored, until the next ack.
@@ -162,7 +163,7 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 			return p.PollRequest()
 		}
 		delta.Store, delta.Summary.Epoch, delta.Summary.Writer = p.store, p.epoch, p.claimant
-		delta.Summary.IsClockAhead = p.isAheadOfCentralTime(delta.Summary)
+		delta.Summary.HistoryId, delta.Summary.IsClockAhead = p.historyID, p.isAheadOfCentralTime(delta.Summary)
 		p.sent, p.sentThrough, p.manifest = crdt.GetHead(delta.Summary), delta.Summary.ReleasedThrough, nil
 		p.exposed = delta.Summary
 		p.base.recordPush(delta.Summary)

@@ -121,11 +121,11 @@ func (s *storeState) applyDelta(delta *wire.Delta, seenAt time.Time) (*storeStat
 	return next, nil
 }
 
-// hasSameContent ignores the epoch, the writer and is_clock_ahead, which describe the sender.
+// hasSameContent ignores the epoch, the writer, history_id and is_clock_ahead, which describe the sender.
 func (s *storeState) hasSameContent(other *storeState) bool {
 	summary := proto.CloneOf(s.summary)
 	summary.Epoch, summary.Writer = other.summary.GetEpoch(), other.summary.GetWriter()
-	summary.IsClockAhead = other.summary.GetIsClockAhead()
+	summary.HistoryId, summary.IsClockAhead = other.summary.GetHistoryId(), other.summary.GetIsClockAhead()
 	return proto.Equal(summary, other.summary) && maps.EqualFunc(s.days, other.days, maps.Equal)
 }
 
