@@ -26,4 +26,4 @@ The distance had two jobs: to mark a state as doubtful, and to number the next v
 ## What remains
 
 - The margins bound only the numbering. If the gateway is lost too, its successor's versions can fall after over nine majority losses since the backup, or after a second loss whose survivor has missed every version since the first. The successor's whole history is flagged. As for [starts](versions-after-a-restore.md), the inputs of the restore are the same for any count.
-- A new gateway that writes after a total loss gives the replicas a current state. A former replica's earlier history with a higher epoch replaced it on real processes, so [that now needs a promise too](../bugs/former-replica-replaces-a-replayed-history.md). A member's own old disk [still does](../bugs/old-disk-replaces-a-new-gateways-history.md).
+- A new gateway that writes after a total loss gives the replicas a current state. A former replica's earlier history with a higher epoch replaced it on real processes, so [that now needs a promise too](../bugs/former-replica-replaces-a-replayed-history.md). [R9](history-id.md) extends that to a member's own old disk.

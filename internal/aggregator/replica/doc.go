@@ -58,6 +58,7 @@
 //	R5         placement.go         no replica recovers under a placement that its shard has left
 //	R7         majority_loss.go     no store is answered after a majority has visibly lost it
 //	R8         returned_state.go    no old disk ends the unavailability after a loss
+//	R9         other_history.go     no state from before a total loss replaces a new gateway's unnoticed
 //	H1, H2     handover.go          a shard changes owners only by a copy
 //	H3         skipped_move.go      no outdated copy of a former replica hides a majority loss
 //	Q1         quorum.go            no quorum mixes a lost vote with one from after its recovery

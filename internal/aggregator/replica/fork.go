@@ -55,9 +55,7 @@ func (s *store) rejectFork(delta *wire.Delta) bool {
 		return head == crdt.GetHead(delta.Summary) || s.selectEntries(func(e *entry) bool { return e.head == head }) == 0
 	})
 	s.rejectedHeads = append(s.rejectedHeads, crdt.GetHead(delta.Summary))
-	for index, former := range s.formers {
-		s.formers[index].isRejected = former.isRejected || former.head == crdt.GetHead(delta.Summary)
-	}
+	s.rejectFormerStates(crdt.GetHead(delta.Summary))
 	return true
 }
 

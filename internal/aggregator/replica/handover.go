@@ -50,7 +50,7 @@ type formerState struct {
 	head          crdt.Head
 	promisedEpoch uint64
 	skippedFrom   uint64
-	// isRejected means that R4 forbids the state.
+	// isRejected means that R4 or R9 forbids the state.
 	isRejected bool
 }
 
@@ -224,6 +224,12 @@ func (s *store) trackCopies() {
 // keeps a backup's state.
 func (s *store) needsFormerState(former formerState) bool {
 	return s.local.head.Less(former.head) && !former.isRejected && (!s.local.isReady || !s.holdsBackup())
+}
+
+func (s *store) rejectFormerStates(head crdt.Head) {
+	for index, former := range s.formers {
+		s.formers[index].isRejected = former.isRejected || former.head == head
+	}
 }
 
 func (s *store) isBehindFormer() bool { return slices.ContainsFunc(s.formers, s.needsFormerState) }

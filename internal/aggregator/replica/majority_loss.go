@@ -23,7 +23,8 @@ func (n *Node) hasLostMajority(s *store) bool {
 	}
 	// By E2, a committed member holds every ack. So do the former replicas after a skipped move (H2, H3).
 	return sh.hasMajorityOfBoth(empty) && sh.FindCommittedSet() == 0 && s.findSkippedMove() == 0 ||
-		s.summary != nil && n.lacksCurrentState(s, s.summary.Epoch)
+		s.summary != nil && n.lacksCurrentState(s, s.summary.Epoch) ||
+		s.summary != nil && n.isOtherHistory(s, s.local.historyID)
 }
 
 // promiseRestoredEpoch takes the next step of R7, and reports whether s may become ready.

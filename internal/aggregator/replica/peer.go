@@ -221,6 +221,7 @@ func (n *Node) setPeerEntries(p *peer, entries []*wire.Entry) []*store {
 				isReady:     e.Ready,
 				lostEpoch:   e.LostEpoch,
 				digest:      e.Digest,
+				historyID:   e.HistoryId,
 				wasEmpty:    e.WasEmpty,
 				skippedFrom: e.SkippedFrom,
 			})

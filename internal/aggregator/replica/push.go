@@ -34,8 +34,9 @@ func (n *Node) advancePush(s *store, r *request) {
 	order := crdt.CheckOrder(s.local.head, delta)
 	switch {
 	// The two refusals come before the ack, which keeps C2: after a later promise, a claim may already have its answer.
-	// A restored state proves no other gateway, so the sender claims again and compares that state with its own.
-	case written > head.Epoch && !crdt.IsRestored(written, promised):
+	// A restored state proves no other gateway, nor does one of another history. So the sender claims again, and compares
+	// that state with its own.
+	case written > head.Epoch && !crdt.IsRestored(written, promised) && !n.isBehindOtherHistory(s):
 		n.fenceGateway(r, written, fmt.Sprintf("epoch %d has replaced epoch %d", written, head.Epoch))
 	case promised > head.Epoch:
 		n.refuseRequest(r.session, wire.Refusal_SUPERSEDED, fmt.Sprintf("epoch %d is promised to another gateway", promised))

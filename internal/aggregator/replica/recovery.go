@@ -26,7 +26,7 @@ func (n *Node) resetStore(s *store) {
 	s.summary, s.forkState, s.lossProbeID = summary, forkState{}, 0
 	isEmpty := summary == nil || n.showsRestore(s, summary.Epoch, promise) && !IsFinal(summary, &n.catalog.Stores[s.code])
 	s.local = entry{head: crdt.GetHead(summary), promise: promise, wasEmpty: isEmpty || n.state.emptyStores[s.code]}
-	s.startPromiseEpoch = 0
+	s.local.historyID, s.startPromiseEpoch = summary.GetHistoryId(), 0
 	if isEmpty && summary != nil && !n.state.emptyStores[s.code] {
 		s.startPromiseEpoch = promise.Epoch
 	}

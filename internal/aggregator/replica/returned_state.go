@@ -27,10 +27,19 @@ func (n *Node) lacksCurrentState(s *store, stateEpoch uint64) bool {
 	if s.shard.IsQuorum(ready & voters) {
 		return false
 	}
-	holders := s.selectEntries(func(e *entry) bool {
+	return ready != 0 && s.areUnreadyMinority(n.selectCurrent(s))
+}
+
+// selectCurrent returns the members that have a current state.
+func (n *Node) selectCurrent(s *store) quorum.Set {
+	return s.selectEntries(func(e *entry) bool {
 		return e.head != crdt.Head{} && !e.wasEmpty && !n.showsRestore(s, e.head.Epoch, e.promise)
 	})
-	return ready != 0 && ready&holders == 0 && s.shard.hasMajorityOfBoth(^holders) && s.findSkippedMove() == 0
+}
+
+// areUnreadyMinority reports whether all of holders can be old disks, and no former replicas stand for the others.
+func (s *store) areUnreadyMinority(holders quorum.Set) bool {
+	return s.selectReady()&holders == 0 && s.shard.hasMajorityOfBoth(^holders) && s.findSkippedMove() == 0
 }
 
 func (sh *shard) hasMajorityOfBoth(set quorum.Set) bool {
@@ -65,17 +74,22 @@ func (s *store) isForeignState(summary *wire.Summary) bool {
 		s.selectEntries(func(e *entry) bool { return !e.head.Less(head) || writer != 0 && e.promise.Claimant == writer }) == 0
 }
 
-// defersRepair reports whether R8 keeps a replica from applying delta yet, and starts the promise if it can.
+// defersRepair reports whether R8 or R9 keeps a replica from applying delta yet, and starts the promise if it can.
 func (n *Node) defersRepair(s *store, delta *wire.Delta) bool {
 	sh, summary := s.shard, delta.GetSummary()
 	isLacking := s.local.isReady && n.lacksCurrentState(s, summary.GetEpoch())
-	if sh.hasSoleReplica() || !isLacking && !s.isForeignState(summary) ||
+	isForeign, isOtherHistory := s.isForeignState(summary), n.isOtherHistory(s, summary.GetHistoryId())
+	if sh.hasSoleReplica() || !isLacking && !isForeign && !isOtherHistory ||
 		crdt.CheckOrder(s.local.head, delta) != nil || n.showsRestore(s, summary.GetEpoch(), s.local.promise) ||
 		IsFinal(summary, &n.catalog.Stores[s.code]) {
 		return false
 	}
 	// A member that has the state may still report.
-	if !n.expectsReport() && (isLacking || sh.hasMajorityOfBoth(sh.selectReported()|sh.lost) || s.hasMergedRequired()) {
+	reported := sh.selectReported() | sh.lost
+	if !isForeign {
+		reported &^= n.selectHistoryHolders(s, summary.GetHistoryId())
+	}
+	if !n.expectsReport() && (isLacking || sh.hasMajorityOfBoth(reported) || s.hasMergedRequired()) {
 		n.saveLossPromise(s, summary.GetEpoch())
 	}
 	return true

@@ -16,6 +16,8 @@ type entry struct {
 	head    crdt.Head
 	promise crdt.Promise
 	digest  uint64 // Of a peer's head, or 0 if it has reported none.
+	// historyID is the Summary.history_id of head, or 0 if it is unknown.
+	historyID uint64
 	// announced is a head that the replica has fsynced and offers for reads; see announceHead.
 	announced crdt.Head
 	// lostEpoch is the highest epoch of which the replica may have lost states that no other replica had.

@@ -100,7 +100,8 @@ func (n *Node) startQueuedWrite(s *store) {
 		return
 	}
 	for len(s.queued) > 0 && !n.awaitsEmptyStores(s) {
-		if s.queued[0].isRepair && n.defersRepair(s, s.queued[0].delta) {
+		isRejected := n.rejectFormerHistory(s, s.queued[0])
+		if s.queued[0].isRepair && !isRejected && n.defersRepair(s, s.queued[0].delta) {
 			return
 		}
 		next := s.dequeueDelta()
@@ -112,7 +113,7 @@ func (n *Node) startQueuedWrite(s *store) {
 				n.finishFetch(s, err)
 			}
 		}
-		if err := crdt.CheckOrder(s.local.head, next.delta); err != nil || isFenced || s.rejectFork(next.delta) {
+		if err := crdt.CheckOrder(s.local.head, next.delta); err != nil || isFenced || isRejected || s.rejectFork(next.delta) {
 			finish(err)
 			continue
 		}
@@ -170,6 +171,6 @@ func (n *Node) finishWrite(s *store, err error) {
 		s.forkState = forkState{}
 		n.unannounced = append(n.unannounced, writtenHead{s, head, n.getAnnounceDeadline()})
 	}
-	n.updateLocalEntry(s, func(e *entry) { e.head, e.promise = head, promise })
+	n.updateLocalEntry(s, func(e *entry) { e.head, e.promise, e.historyID = head, promise, summary.GetHistoryId() })
 	n.advanceStore(s)
 }

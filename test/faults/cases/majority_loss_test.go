@@ -190,11 +190,7 @@ func TestReplacedNodeFromBeforeATotalLossIsNoCurrentStateOfANewGateway(t *testin
 }
 
 // The new gateway has epoch 1, so the old disk has the higher head.
-// See journal/bugs/old-disk-replaces-a-new-gateways-history.md.
 func TestOldDiskFromBeforeATotalLossIsNoCurrentStateOfANewGateway(t *testing.T) {
-	if knownbug.ExpectFailure(t, `answers for the restored store`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 1})
 	s, member := f.stores[0], f.Aggregators[0]
 	s.restartAtTillTime()

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // newWorldAfterTotalLoss has a new gateway's version 1 on b, c and d. The former replica a is down, with version 3.
@@ -24,7 +23,7 @@ func newWorldAfterTotalLoss(t *testing.T) *world {
 }
 
 // The new gateway reuses epoch 1, so the former replica has the higher head. Neither history has a start of recording.
-func TestFormerReplicaReplacesNoHistoryOfANewGateway(t *testing.T) {
+func TestFormerReplicaLeavesTheAckedStateOfANewGateway(t *testing.T) {
 	for name, script := range map[string]string{
 		"ready replicas":       "start a",
 		"restarted replicas":   "kill b c d; start a b c d",
@@ -33,20 +32,12 @@ func TestFormerReplicaReplacesNoHistoryOfANewGateway(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorldAfterTotalLoss(t)
 			w.runScript("kill g0; " + script + "; wait 20s")
-			w.requireDescription(t, "b: holds 3, answers nothing", "c: holds 3, answers nothing",
-				"d: holds 3, answers nothing")
+			w.requireDescription(t, "b: holds 1, answers 1", "c: holds 1, answers 1", "d: holds 1, answers 1")
+			if w.getAggregator("a").durable[0] == nil {
+				t.Error("the former replica has deleted the only copy of the earlier history")
+			}
 		})
 	}
-}
-
-// See journal/bugs/former-replica-replaces-a-replayed-history.md.
-func TestFormerReplicaLeavesTheAckedStateOfANewGateway(t *testing.T) {
-	if knownbug.ExpectFailure(t, `b: holds 3, answers nothing`) {
-		return
-	}
-	w := newWorldAfterTotalLoss(t)
-	w.runScript("kill g0; start a; wait 20s")
-	w.requireDescription(t, "b: holds 1, answers 1")
 }
 
 // forgetHistory lets a new gateway of store 0 reuse epochs and versions after a total loss.

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
+	"github.com/storesum/storesum/internal/crdt"
+)
+
+// A new gateway on empty replicas reuses epochs, so a state from before that loss can have the higher head. Only
+// Summary.history_id shows that it does not continue the members' state.
+//
+// Invariant R9: a state replaces one of another history only if a ready member or a majority has its history, or else
+// under R7. See journal/decisions/history-id.md.
+
+// selectOtherHistories returns the members whose state is known not to be of historyID. An id of 0 in an entry proves
+// nothing, since an aggregator of 0.5.0 reports none.
+func (s *store) selectOtherHistories(historyID uint64) quorum.Set {
+	return s.selectEntries(func(e *entry) bool { return e.historyID != 0 && e.historyID != historyID })
+}
+
+// selectHistoryHolders returns the members whose state is current, and can be of historyID.
+func (n *Node) selectHistoryHolders(s *store, historyID uint64) quorum.Set {
+	return n.selectCurrent(s) &^ s.selectOtherHistories(historyID)
+}
+
+// isOtherHistory reports whether R9 requires a promise for a state of historyID.
+func (n *Node) isOtherHistory(s *store, historyID uint64) bool {
+	return s.selectOtherHistories(historyID) != 0 && s.areUnreadyMinority(n.selectHistoryHolders(s, historyID))
+}
+
+// isBehindOtherHistory reports whether R9 requires a promise for the state of a peer that is ahead.
+func (n *Node) isBehindOtherHistory(s *store) bool {
+	return slices.ContainsFunc(s.entries, func(e *entry) bool {
+		return s.local.head.Less(e.head) && n.isOtherHistory(s, e.historyID)
+	})
+}
+
+// rejectFormerHistory reports whether the local state stays in place of a repair that no member has, and records
+// its head if so. That needs a majority with another history, which starts no later and so has a figure or a flag for
+// each day of the repair. The former replica keeps its copy until the members' head passes it (H1).
+func (n *Node) rejectFormerHistory(s *store, queued queuedDelta) bool {
+	summary := queued.delta.GetSummary()
+	historyID, since, ownSince := summary.GetHistoryId(), summary.GetRecordingSince(), s.summary.GetRecordingSince()
+	startsNoLater := ownSince == since || ownSince != 0 && ownSince < since
+	if !queued.isRepair || historyID == 0 || s.local.historyID == 0 || historyID == s.local.historyID || !startsNoLater {
+		return false
+	}
+	holders := n.selectCurrent(s) & s.selectEntries(func(e *entry) bool { return e.historyID == s.local.historyID })
+	head := crdt.GetHead(summary)
+	if s.selectEntries(func(e *entry) bool { return !e.head.Less(head) }) != 0 || s.findSkippedMove() != 0 ||
+		!s.shard.hasMajorityOfBoth(holders) {
+		return false
+	}
+	s.rejectFormerStates(head)
+	return true
+}

@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// runNewGatewaySeed loses all replicas and the gateway of store 0. After a new gateway has synced, a member or a former
+// replica returns on a disk from before the loss, whose head can be lower, equal or higher.
+func runNewGatewaySeed(seed uint64) *scheduler {
+	random := rand.New(rand.NewPCG(seed, 22))
+	w := newWorld(random, getCatalogs()[3], true)
+	w.syncGateways()
+	former := w.aggregators[0]
+	former.takeBackup()
+	w.moveShard(0, w.catalog.Placement.Shards[1].Replicas)
+	for range random.IntN(3) {
+		w.syncGateways()
+	}
+	w.runUntilConverged()
+	replicas, returning, event := slices.Clone(w.aggregators[1:]), former, "former replica returns"
+	if random.IntN(3) > 0 {
+		returning, event = replicas[random.IntN(len(replicas))], "aggregator old disk"
+		returning.takeBackup()
+	}
+	for store, h := range w.history {
+		w.lostVersions[store] = h.newest.Version
+	}
+	g := w.gateways[0]
+	g.stopProcess()
+	w.replaceDisks("total loss", aggregatorImage{catalog: w.catalog}, w.aggregators...)
+	w.forgetHistory()
+	g.disk = w.newEmptySource(0)
+	g.startProcess()
+	for range 1 + random.IntN(2) {
+		w.syncGateways()
+	}
+
+	for _, a := range replicas {
+		if random.IntN(3) == 0 {
+			w.crashAggregator("aggregator killed", a)
+		}
+	}
+	w.scheduleRepeatedly(300*time.Millisecond<<random.IntN(4), w.injectOutage)
+	w.replaceDisks(event, returning.backup, returning)
+	w.healFaults()
+	w.syncGateways()
+	return w.scheduler
+}
+
+func TestNoEarlierHistoryIsAnsweredAfterANewGateway(t *testing.T) {
+	runFewerSeeds(t, runNewGatewaySeed, "ack", "answer", "aggregator old disk", "former replica returns")
+}
+
+// The old disk has epoch 2. Its writer is no successor, so the running gateway of epoch 1 must claim again.
+func TestOldDiskOfAnEarlierHistoryFencesNoGateway(t *testing.T) {
+	w := newScriptedWorld(getCatalogs()[3])
+	w.runScript("kill g0; start g0; release g0; wait 2s; backup c; kill g0; wipe a b c")
+	w.loseMajority()
+	w.forgetHistory()
+	w.gateways[0].disk = w.newEmptySource(0)
+	releaseLaterHour := func() {
+		w.gateways[0].disk.(cellSource).cells.Release(nil, startTime.Add(time.Hour).Unix())
+		w.gateways[0].sendNextRequest()
+	}
+	w.runScript("start a b c; wait 5s; start g0")
+	releaseLaterHour()
+	w.runScript("wait 5s; restore c; start c")
+	for range 50 {
+		releaseLaterHour()
+		w.runScript("wait 2ms")
+	}
+	w.runScript("wait 30s")
+	if g := w.gateways[0]; w.failure != nil || g.protocol.IsFenced() || g.source.GetAckedVersion() < 51 {
+		t.Fatalf("expected an ack of each version: %v\n%s", w.failure, w.describeStore())
+	}
+}
