@@ -86,6 +86,14 @@ var (
 	ErrInvalid = errors.New("invalid delta")
 )
 
+// IsFinalMark reports whether delta has only a Summary.final_retirement for the state of summary, which lacks it. That
+// is the one change that needs no new head, since it alters no cell and no coverage.
+func IsFinalMark(summary *wire.Summary, delta *wire.Delta) bool {
+	marked := delta.GetSummary()
+	return summary != nil && GetHead(marked) == GetHead(summary) && len(delta.Blocks) == 0 &&
+		marked.GetFinalRetirement() != 0 && marked.FinalRetirement != summary.FinalRetirement
+}
+
 // CheckOrder applies the causal delta-merging condition: it returns nil if delta may be joined into a state at head.
 func CheckOrder(head Head, delta *wire.Delta) error {
 	switch {

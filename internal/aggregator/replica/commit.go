@@ -158,7 +158,7 @@ func (n *Node) commitHeads(s *store) {
 			continue
 		}
 		s.uncommitted = slices.Delete(s.uncommitted, 0, index+1)
-		if crdt.GetHead(s.committed).Less(head) {
+		if !head.Less(crdt.GetHead(s.committed)) { // adoptFinalMark repeats a head.
 			s.committed = summary
 			n.unpublished = append(n.unpublished, s)
 		}

@@ -142,7 +142,7 @@ func (s *store) encodeEntry(receiver *member) *wire.Entry {
 	encoded := &wire.Entry{
 		Store: s.code, Ready: e.isReady, PromisedEpoch: e.promise.Epoch, LostEpoch: e.lostEpoch,
 		Epoch: e.head.Epoch, Version: e.head.Version, Digest: s.summary.GetDigest(), WasEmpty: e.wasEmpty,
-		SkippedFrom: e.skippedFrom, HistoryId: e.historyID,
+		SkippedFrom: e.skippedFrom, HistoryId: e.historyID, FinalRetirement: e.finalRetirement,
 	}
 	// An unready replica may have forgotten an exclusion. It announces only to itself, so that a rebuild can publish.
 	if e.isReady {

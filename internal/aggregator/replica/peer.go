@@ -215,15 +215,16 @@ func (n *Node) setPeerEntries(p *peer, entries []*wire.Entry) []*store {
 		}
 		if m := s.shard.getMember(p); m != nil {
 			n.setEntry(s, m, entry{
-				head:        crdt.Head{Epoch: e.Epoch, Version: e.Version},
-				announced:   crdt.Head{Epoch: e.AnnouncedEpoch, Version: e.AnnouncedVersion},
-				promise:     crdt.Promise{Epoch: e.PromisedEpoch, Claimant: e.Claimant},
-				isReady:     e.Ready,
-				lostEpoch:   e.LostEpoch,
-				digest:      e.Digest,
-				historyID:   e.HistoryId,
-				wasEmpty:    e.WasEmpty,
-				skippedFrom: e.SkippedFrom,
+				head:            crdt.Head{Epoch: e.Epoch, Version: e.Version},
+				announced:       crdt.Head{Epoch: e.AnnouncedEpoch, Version: e.AnnouncedVersion},
+				promise:         crdt.Promise{Epoch: e.PromisedEpoch, Claimant: e.Claimant},
+				isReady:         e.Ready,
+				lostEpoch:       e.LostEpoch,
+				digest:          e.Digest,
+				historyID:       e.HistoryId,
+				finalRetirement: e.FinalRetirement,
+				wasEmpty:        e.WasEmpty,
+				skippedFrom:     e.SkippedFrom,
 			})
 			changed = append(changed, s)
 		}

@@ -4,7 +4,6 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/replica/exclusion"
 	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/crdt"
 )
 
 // HandleDamage re-reads the records of stores whose data the disk has dropped, and recovers them as after a restart.
@@ -25,8 +24,9 @@ func (n *Node) resetStore(s *store) {
 	summary, promise := n.Disk.GetRecord(s.code)
 	s.summary, s.forkState, s.lossProbeID = summary, forkState{}, 0
 	isEmpty := summary == nil || n.showsRestore(s, summary.Epoch, promise) && !IsFinal(summary, &n.catalog.Stores[s.code])
-	s.local = entry{head: crdt.GetHead(summary), promise: promise, wasEmpty: isEmpty || n.state.emptyStores[s.code]}
-	s.local.historyID, s.startPromiseEpoch = summary.GetHistoryId(), 0
+	s.local = entry{promise: promise, wasEmpty: isEmpty || n.state.emptyStores[s.code]}
+	s.local.setSummary(summary)
+	s.startPromiseEpoch, s.isMarkRejected = 0, false
 	if isEmpty && summary != nil && !n.state.emptyStores[s.code] {
 		s.startPromiseEpoch = promise.Epoch
 	}

@@ -3,6 +3,8 @@ package replica
 import (
 	"maps"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
@@ -20,6 +22,24 @@ type RestoredStores map[chain.StoreCode]uint64
 func IsFinal(summary *wire.Summary, store *chain.Store) bool {
 	return store.Retirement.IsPurged ||
 		summary.GetFinalRetirement() != 0 && summary.FinalRetirement == store.Retirement.Revision
+}
+
+// adoptFinalMark saves the mark with which a peer's restore has proved the local state to be final. Anti-entropy would
+// not bring it, since the head is the same.
+func (n *Node) adoptFinalMark(s *store) {
+	revision := n.catalog.Stores[s.code].Retirement.Revision
+	if revision == 0 || s.summary == nil || s.local.finalRetirement == revision || s.isMarkRejected {
+		return
+	}
+	markers := s.selectEntries(func(e *entry) bool {
+		return e.finalRetirement == revision && e.head == s.local.head && e.digest == s.summary.Digest
+	})
+	if markers != 0 {
+		marked := proto.CloneOf(s.summary)
+		marked.FinalRetirement = revision
+		delta := &wire.Delta{Store: s.code, FromVersion: marked.Version, Summary: marked}
+		n.applyDelta(s, delta, wire.PriorityLive, func(err error) { s.isMarkRejected = err != nil && !isDiskFailure(err) })
+	}
 }
 
 // restoreTracker copies its set only when that is read after a change, since a start changes it for every store.

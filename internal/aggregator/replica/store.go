@@ -16,8 +16,8 @@ type entry struct {
 	head    crdt.Head
 	promise crdt.Promise
 	digest  uint64 // Of a peer's head, or 0 if it has reported none.
-	// historyID is the Summary.history_id of head, or 0 if it is unknown.
-	historyID uint64
+	// historyID and finalRetirement are those of the summary of head, or 0 if they are unknown.
+	historyID, finalRetirement uint64
 	// announced is a head that the replica has fsynced and offers for reads; see announceHead.
 	announced crdt.Head
 	// lostEpoch is the highest epoch of which the replica may have lost states that no other replica had.
@@ -34,6 +34,10 @@ type entry struct {
 
 // getMinEpoch returns the lowest epoch from which the replica takes a gateway's delta.
 func (e *entry) getMinEpoch() uint64 { return max(e.promise.Epoch, e.head.Epoch) }
+
+func (e *entry) setSummary(summary *wire.Summary) {
+	e.head, e.historyID, e.finalRetirement = crdt.GetHead(summary), summary.GetHistoryId(), summary.GetFinalRetirement()
+}
 
 // store is the protocol state for one store of which this node is a replica.
 type store struct {
@@ -68,6 +72,8 @@ type store struct {
 	repairDeadline   time.Duration // Of repairTimeout; 0 while the store is not behind.
 	isFetchHedged    bool
 	isDiverged       bool
+	// isMarkRejected keeps adoptFinalMark from repeating a delta that the join has rejected.
+	isMarkRejected bool
 	// lossProbeID is the first probe sent after a majority loss was suspected, or 0.
 	lossProbeID uint64
 	// startPromiseEpoch is the epoch of the promise on the disk if that alone has set entry.wasEmpty, or 0.

@@ -120,6 +120,7 @@ func (n *Node) startQueuedWrite(s *store) {
 		n.applyDelta(s, next.delta, n.getPriority(next.size), finish)
 		return
 	}
+	n.adoptFinalMark(s)
 }
 
 func (n *Node) savePromise(s *store, promise crdt.Promise) {
@@ -166,11 +167,14 @@ func (n *Node) finishWrite(s *store, err error) {
 		n.HandleDamage([]chain.StoreCode{s.code}) // The disk found damage, and its report is still on the way.
 		return
 	}
-	if head != s.local.head {
+	if head != s.local.head || summary.GetFinalRetirement() != s.local.finalRetirement {
 		s.summary, s.uncommitted, s.repairDeadline = summary, append(s.uncommitted, summary), 0
 		s.forkState = forkState{}
 		n.unannounced = append(n.unannounced, writtenHead{s, head, n.getAnnounceDeadline()})
 	}
-	n.updateLocalEntry(s, func(e *entry) { e.head, e.promise, e.historyID = head, promise, summary.GetHistoryId() })
+	n.updateLocalEntry(s, func(e *entry) {
+		e.setSummary(summary)
+		e.promise = promise
+	})
 	n.advanceStore(s)
 }

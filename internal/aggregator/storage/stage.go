@@ -39,7 +39,7 @@ func (db *DB) Stage(delta *wire.Delta) error {
 		if err != nil {
 			return err
 		}
-		if err := crdt.CheckOrder(crdt.GetHead(base.summary), delta); err != nil {
+		if err := crdt.CheckOrder(crdt.GetHead(base.summary), delta); err != nil && !crdt.IsFinalMark(base.summary, delta) {
 			return err
 		}
 		record, err := base.joinDelta(w, delta)

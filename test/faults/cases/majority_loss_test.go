@@ -5,9 +5,8 @@ import (
 	"net/http"
 	"strconv"
 	"testing"
-	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 // A retired store has no gateway that could end a refusal.
@@ -37,11 +36,8 @@ func TestRestoreOfOneNodeAtATimeKeepsARetiredStoreAvailable(t *testing.T) {
 	}
 }
 
-// See journal/bugs/survivor-lacks-a-retired-stores-final-mark.md.
+// Only the survivor can pass the restore's mark on to the next empty disks, and must keep it through a restart.
 func TestSurvivorOfARestoreKeepsARetiredStoreAvailable(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the survivor has restored_store_count 1`) {
-		return
-	}
 	f, retired := startTradingStore(t, getTime(1, 7))
 	backups := newBackupDirectory(f)
 	retired.Kill()
@@ -50,17 +46,23 @@ func TestSurvivorOfARestoreKeepsARetiredStoreAvailable(t *testing.T) {
 	f.loseMajority()
 	retired.requireUnavailable()
 	backups.restoreAggregators(f.Aggregators[1:]...)
-	var status struct {
-		RestoredStoreCount int `json:"restored_store_count"`
-	}
-	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		status.RestoredStoreCount = 0
-		f.requireNoError(f.callEndpoint(f.Aggregators[0].Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status))
-		if status.RestoredStoreCount == 0 {
-			return
+	f.waitForRestoredStoreCount(f.Aggregators[0].Node, 0)
+	f.requireNoError(f.Aggregators[0].Restart(f.ctx))
+	f.loseMajority()
+	retired.requireDaySales(0)
+}
+
+func (f *fixture) waitForRestoredStoreCount(node *localcluster.Node, expected int) {
+	f.waitUntil(func() error {
+		var status struct {
+			RestoredStoreCount int `json:"restored_store_count"`
 		}
-	}
-	t.Fatalf("the survivor has restored_store_count %d, expected 0", status.RestoredStoreCount)
+		err := f.callEndpoint(node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status)
+		if err == nil && status.RestoredStoreCount != expected {
+			err = fmt.Errorf("restored_store_count is %d, expected %d", status.RestoredStoreCount, expected)
+		}
+		return err
+	})
 }
 
 // startMajorityOnEmptyDisks starts all aggregators but the first on empty disks.
@@ -176,16 +178,7 @@ func TestReplacedNodeFromBeforeATotalLossIsNoCurrentStateOfANewGateway(t *testin
 	s.waitForStatus("acked", func(status gatewayStatus) bool { return status.AckedVersion > 0 })
 	s.Kill()
 	f.requireNoError(replaced.Start())
-	f.waitUntil(func() error {
-		var status struct {
-			RestoredStoreCount int `json:"restored_store_count"`
-		}
-		err := f.callEndpoint(replicas[0].Node, f.OperatorToken, http.MethodGet, "/v1/status", nil, &status)
-		if err == nil && status.RestoredStoreCount != 1 {
-			err = fmt.Errorf("restored_store_count is %d, expected 1", status.RestoredStoreCount)
-		}
-		return err
-	})
+	f.waitForRestoredStoreCount(replicas[0].Node, 1)
 	s.requireUnavailable()
 }
 
