@@ -4,6 +4,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/replica/exclusion"
 	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
 )
 
 // HandleDamage re-reads the records of stores whose data the disk has dropped, and recovers them as after a restart.
@@ -27,7 +28,9 @@ func (n *Node) resetStore(s *store) {
 	s.local = entry{promise: promise, wasEmpty: isEmpty || n.state.emptyStores[s.code]}
 	s.local.setSummary(summary)
 	s.startPromiseEpoch, s.isMarkRejected = 0, false
-	if isEmpty && summary != nil && !n.state.emptyStores[s.code] {
+	// A restore can have replaced a disk with later votes, and does not know the epochs that have followed its backup.
+	lastEpoch := max(summary.GetEpoch(), n.catalog.Stores[s.code].AcceptedEpoch)
+	if isEmpty && summary != nil && !n.state.emptyStores[s.code] && promise.Epoch < lastEpoch+crdt.RestoreMargin {
 		s.startPromiseEpoch = promise.Epoch
 	}
 	s.uncommitted = append(s.uncommitted[:0], summary)

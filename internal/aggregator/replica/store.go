@@ -76,7 +76,8 @@ type store struct {
 	isMarkRejected bool
 	// lossProbeID is the first probe sent after a majority loss was suspected, or 0.
 	lossProbeID uint64
-	// startPromiseEpoch is the epoch of the promise on the disk if that alone has set entry.wasEmpty, or 0.
+	// startPromiseEpoch is the epoch of the promise on the disk if that alone has set entry.wasEmpty, and it cannot be a
+	// restore's, or 0.
 	startPromiseEpoch uint64
 	forkState
 }

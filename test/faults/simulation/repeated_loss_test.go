@@ -3,6 +3,7 @@ package simulation
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,4 +115,33 @@ func runRepeatedLossSeed(seed uint64) *scheduler {
 func TestNoOldDiskEndsTheRefusalAfterRepeatedLosses(t *testing.T) {
 	runFewerSeeds(t, runRepeatedLossSeed, "ack", "answer", "earlier majority loss", "central restore", "total loss",
 		"aggregator empty disk", "aggregator old disk", "former replica returns")
+}
+
+// Replica c keeps running behind a partition, and misses the last ack. Its epoch is just above the promise with which a
+// and b are then restored, as if it had seen the end of their loss.
+func TestLaggingSurvivorEndsNoRestore(t *testing.T) {
+	for name, lossCount := range map[string]int{"after majority losses": crdt.MaxLossCount + 1, "restored twice": 0} {
+		t.Run(name, func(t *testing.T) {
+			w := newScriptedWorld(getCatalogs()[3])
+			w.runUntilConverged()
+			replicas := w.aggregators[:3]
+			backup := w.addRestorePromises(replicas[0].copyDisk())
+			if lossCount == 0 {
+				w.replaceDisks("central restore", backup, replicas...)
+				w.syncGateways()
+			}
+			for range lossCount {
+				w.replaceDisks("earlier majority loss", aggregatorImage{catalog: w.catalog}, replicas[:2]...)
+				w.syncGateways()
+			}
+			w.runScript("cut c a b g0; connect g0 a; release g0; wait 1s; kill g0")
+			w.replaceDisks("central restore", backup, replicas[:2]...)
+			w.runScript("heal; wait 20s")
+			description := w.describeStore()
+			w.requireDescription(t)
+			if strings.Count(description, "answers nothing") != len(replicas) {
+				t.Fatalf("expected no answer:\n%s", description)
+			}
+		})
+	}
 }
