@@ -158,7 +158,7 @@ func (n *Node) commitHeads(s *store) {
 			continue
 		}
 		s.uncommitted = slices.Delete(s.uncommitted, 0, index+1)
-		if !head.Less(crdt.GetHead(s.committed)) { // adoptFinalMark repeats a head.
+		if summary != s.committed && !head.Less(crdt.GetHead(s.committed)) { // adoptFinalMark repeats a head.
 			s.committed = summary
 			n.unpublished = append(n.unpublished, s)
 		}
