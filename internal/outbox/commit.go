@@ -63,6 +63,15 @@ func (o *Outbox) setFailure(err error) error {
 
 // commitStaged needs logMutex. On a full disk, it deletes entries only for the sake of new ones.
 func (o *Outbox) commitStaged(shouldRoll bool) error {
+	// A roll frees the space that staged entries have. So those are saved first, and later ones wait for the new segment.
+	if shouldRoll {
+		defer o.setRolling(false)
+		if hasEntries := o.setRolling(true); hasEntries {
+			if err := o.commitStaged(false); err != nil {
+				return err
+			}
+		}
+	}
 	for {
 		entryCount, err := o.writeStaged(shouldRoll)
 		switch {
@@ -74,6 +83,15 @@ func (o *Outbox) commitStaged(shouldRoll bool) error {
 			return o.setFailure(err) // A receiver may have the staged entries, so their sequence numbers cannot be reused.
 		}
 	}
+}
+
+// setRolling needs logMutex. It reports whether entries are staged.
+func (o *Outbox) setRolling(isRolling bool) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isRolling = isRolling
+	o.refreshAllocatedEnd()
+	return o.state.NextSequence > o.committedSequence
 }
 
 // writeStaged needs logMutex. A state record follows the entries of its commit, since it includes them. It returns the

@@ -119,7 +119,7 @@ func (o *Outbox) prepareSegment() error {
 // refreshAllocatedEnd needs both mutexes.
 func (o *Outbox) refreshAllocatedEnd() {
 	o.allocatedEnd = o.log.GetAllocatedEnd()
-	if o.isSegmentFull() {
+	if o.isRolling || o.isSegmentFull() {
 		o.allocatedEnd = 0
 	}
 }

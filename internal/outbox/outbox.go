@@ -89,8 +89,9 @@ type Outbox struct {
 	// tailBytes counts the committed entries of tail, and usedBytes the log and the staged entries.
 	tailBytes int64
 	usedBytes int64
-	// allocatedEnd is that of the log, or 0 if its last segment is full. It changes only under both mutexes.
+	// allocatedEnd is that of the log, or 0 if isRolling or its last segment is full. Both change only under both mutexes.
 	allocatedEnd txlog.Position
+	isRolling    bool
 	// appended is closed and replaced when a till's lines are staged.
 	appended chan struct{}
 	failure  error

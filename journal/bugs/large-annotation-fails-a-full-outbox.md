@@ -5,5 +5,5 @@
 - **Cause.** [Space is allocated](full-disk-ends-relay.md) before a line is staged, with 4 KiB for annotations. `StageAnnotation` allocates none, and cannot refuse.
 - **Fix.** A commit allocates its other records before it writes. If that fails, it saves only the staged lines and the state, and returns `ErrFull`. Later lines are refused until the annotations are saved.
 - **Considered and rejected.** Counting the staged annotations when a line is staged: one can follow the line, and share its commit.
-- **Not covered.** By reading, a line that is staged while the day's new segment starts on a full disk still fails the outbox. So does [a refused overwrite](refused-overwrite-fails-an-outbox.md).
+- **Not covered.** [The day's new segment](daily-segment-fails-a-full-outbox.md), which has its own fix, and [a refused overwrite](refused-overwrite-fails-an-outbox.md).
 - **Tests.** `outbox.TestLargeAnnotationOnAFullDiskDoesNotFailTheOutbox`; `outbox.TestOutboxThatFillsItsDiskKeepsExactlyTheConfirmedLines` now stages annotations.
