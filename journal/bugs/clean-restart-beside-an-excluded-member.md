@@ -25,3 +25,4 @@ It adds a wrong answer outside that model, and so would any fix:
 
 The three get the same messages in 1 and 3. Today 3 gets 503. With the attempt it recovered under the old record, which widens [the bug of a false `--lost`](forced-removal-bypasses-witnesses.md). An outage was preferred to a wrong answer.
 `simulation.TestNoProcessRecoversFromRemovedWitnessesBesideAnExclusion` has history 3. It and the marked test cannot both pass.
+That was measured again with the first option, a change of one line: the marked test passed, and in history 3 the image recovered under record 1 after record 2.

@@ -14,4 +14,6 @@
 
 **Cost.** One directory entry and fsync per unsaved grant. A move is still a gap, by the documented rule, if the grant never reached `SaveEpoch` (a crash, or a failed `Rebase` after a grant that was not unanimous), or if the disk refuses an empty file too.
 
-**Tests.** `gateway.TestMoveAfterAnUnsavedClaimIsNoGap`, `gateway.TestRandomUnsavedClaimsHideNoClaimOfTheOriginal`.
+**Still open.** A disk that refuses every write keeps no trace of the grant. Its copy and the next grant equal those of a backup whose original has claimed that epoch and saved sales, which needs the gap. No code was tried.
+
+**Tests.** `gateway.TestMoveAfterAnUnsavedClaimIsNoGap`, `gateway.TestRandomUnsavedClaimsHideNoClaimOfTheOriginal`. `gateway.TestMoveFromADiskThatRefusesAnEmptyFileIsNoGap` is marked as failing.

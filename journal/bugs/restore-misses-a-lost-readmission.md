@@ -12,3 +12,8 @@
 | Make a retirement final, so that a returning store gets a new code | The lost edit then adds a store, which the restored catalog omits with no flag. Only refusing every answer after every restore covers edits that no holder has. |
 
 A backup after the readmission, or any surviving copy of the later catalog, ends the case. One that the command could not publish is [covered](second-revocation-keeps-the-first-retirement.md).
+
+## The attempt
+
+`isRetired` was limited to purged stores, which is the first rule above. The marked test passed. `cases.TestApplyRetiresAStoreThatAnEarlierReleaseRevoked`, whose store is never readmitted, then got no answer before its run was stopped after 100 s.
+One history needs a refusal and the other an answer, from the same backup, catalog and messages. So the change was undone.

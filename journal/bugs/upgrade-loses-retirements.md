@@ -13,4 +13,7 @@ An independent tester (a model) found it before the release.
 **Still open.** A backup from before that `cluster apply` leaves the store unavailable until `clear-gaps`.
 Under 0.5.0, `cluster renew` readmitted a store without any record in its entry, and without any edit if no aggregator was reachable. So the backup and an older output directory are the same whether or not the store has traded since, and an answer was [wrong in that history](restore-takes-live-store-for-retired.md). The refusal is right for both. It needs a backup from before the upgrade's last step, so no later restore pays for it.
 
+**The attempt.** `isRetired` also accepted a closed store whose certificates the backup's catalog has all revoked. The marked test passed.
+`cases.TestRestoreAnswersNoOldVersionOfAStoreReadmittedAfterAnEarlierRevocation` has the other history, with the same steps up to the backup. It then got version 34 after 37 had been acked, so the change was undone.
+
 **Tests.** `cases.TestApplyRetiresAStoreThatAnEarlierReleaseRevoked` and `cases.TestApplyRetiresNoStoreThatARestoreHasLeftUnavailable`. `cases.TestStoreThatAnEarlierReleaseRevokedSurvivesABackupFromBeforeApply` is marked as failing.

@@ -60,3 +60,17 @@ func TestStoreThatAnEarlierReleaseRevokedSurvivesABackupFromBeforeApply(t *testi
 	node := f.Aggregators[0].Node
 	f.requireNoError(f.callEndpoint(node, f.AnalystToken, http.MethodPost, "/v1/query", buildQuery(), nil))
 }
+
+// The restore has the backup and the output directory of the previous test, but the store has traded since.
+func TestRestoreAnswersNoOldVersionOfAStoreReadmittedAfterAnEarlierRevocation(t *testing.T) {
+	f, revoked := startWithEarlierRevocation(t)
+	backups := newBackupDirectory(f)
+	backups.createBackup()
+	oldOutput := f.copyDirectory(f.BundleDirectory)
+	f.runClusterCommand("renew", "--store", revoked.ID)
+	f.requireNoError(revoked.Restart(f.ctx))
+	f.sellAndSync(1)
+	revoked.Kill()
+	backups.restoreWithOutputDirectory(oldOutput)
+	revoked.requireUnavailable()
+}
