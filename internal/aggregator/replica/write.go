@@ -113,7 +113,8 @@ func (n *Node) startQueuedWrite(s *store) {
 				n.finishFetch(s, err)
 			}
 		}
-		if err := crdt.CheckOrder(s.local.head, next.delta); err != nil || isFenced || isRejected || s.rejectFork(next.delta) {
+		err := crdt.CheckOrder(s.local.head, next.delta)
+		if err != nil || isFenced || isRejected || s.rejectFork(next.delta) {
 			finish(err)
 			continue
 		}
