@@ -29,6 +29,10 @@ const (
 type fingerprint struct {
 	UnixTime                    int64
 	Number, ID, Totals, Content uint64
+	// Originals is the hash of the ids that it voids or returns, and so the ID of a single one, or 0 without any.
+	Originals uint64
+	// PartCount is the number of its transactions.
+	PartCount uint32
 	// Scheme is the hash of what determines ids and times, and Reading that of the whole mapping and the catalog.
 	Lane, Scheme, Reading      uint32
 	LacksSeconds, MayBeRounded bool
@@ -133,6 +137,18 @@ func (s *fingerprintStore) listTimesByLane(lane uint32, day cell.Day) (times []t
 		}
 	}
 	return times
+}
+
+// findByID returns the latest fingerprint with id in the dayCount UTC days up to that of instant, or nil.
+func (s *fingerprintStore) findByID(id uint64, instant time.Time, dayCount int) *fingerprint {
+	for offset := range cell.Day(dayCount) {
+		for _, entry := range slices.Backward(s.loadDay(cell.GetDay(instant.UTC()) - offset).entries) {
+			if entry.ID == id {
+				return &entry
+			}
+		}
+	}
+	return nil
 }
 
 // putEntry adds entry, or replaces the one that has its id and content.

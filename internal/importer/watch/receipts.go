@@ -65,7 +65,7 @@ func (w *Watcher) buildFingerprint(r *importer.JournalReceipt) fingerprint {
 	built.Number, built.ID = w.hashSecret([]byte(r.Number)), w.hashSecret([]byte(r.ID))
 	built.Totals, built.Scheme, built.LacksSeconds = w.hashSecret(fmt.Append(nil, r.Totals)), w.scheme, r.LacksSeconds
 	built.Reading = uint32(w.mappingHash + w.Options.Catalog.Revision)
-	built.MayBeRounded = r.MayBeRounded
+	built.MayBeRounded, built.PartCount, built.Originals = r.MayBeRounded, uint32(len(r.Lines)), w.hashOriginals(r)
 	if r.Lane != "" {
 		built.Lane = w.hashLane(r.Lane)
 	}
@@ -77,7 +77,8 @@ func (w *Watcher) buildFingerprint(r *importer.JournalReceipt) fingerprint {
 func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint) (isSaved bool, similar *fingerprint) {
 	for _, saved := range w.fingerprints.listByNumber(current.Number, current.getTime()) {
 		isSameLane := saved.Lane == current.Lane || saved.Lane == 0 || current.Lane == 0
-		isSameSecond, hasSameTotals := saved.UnixTime == current.UnixTime, saved.Totals == current.Totals
+		isSameSecond := saved.UnixTime == current.UnixTime
+		isRepeat := saved.IsSaved && saved.Totals == current.Totals && !hasOtherOriginals(current, saved)
 		switch {
 		case saved.ID == current.ID && saved.Content == current.Content:
 			return saved.IsSaved, nil
@@ -88,10 +89,12 @@ func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint
 				similar = &saved
 			}
 		case !isSameLane || !mapping.CanBeSameTime(saved.getTime(), r.Time):
+		case saved.ID == current.ID && len(r.Lines) > 0 && current.PartCount < saved.PartCount:
+			similar = &saved // The gateway compares only the transactions that it gets.
 		case saved.ID == current.ID && len(r.Lines) > 0:
-			isSaved = isSaved || saved.IsSaved && hasSameTotals && (saved.Reading != current.Reading || !isSameSecond)
+			isSaved = isSaved || isRepeat && (saved.Reading != current.Reading || !isSameSecond)
 		case !isSameSecond && !saved.LacksSeconds && !current.LacksSeconds && saved.ID != current.ID:
-		case saved.IsSaved && hasSameTotals:
+		case isRepeat:
 			isSaved = true
 		default:
 			similar = &saved
@@ -205,10 +208,7 @@ func (w *Watcher) selectNewLines(r importer.JournalReceipt) (lines [][]byte, cur
 	current = w.buildFingerprint(&r)
 	isSaved, similar := w.compareReceipt(&r, current)
 	if similar != nil {
-		r.RejectionCode, r.Lines = receipt.CodeConflict, [][]byte{importer.EncodeGapLine(r.ID, "", r.Time)}
-		if similar.UnixTime != r.Time.Unix() {
-			r.Lines = append(r.Lines, importer.EncodeGapLine(r.ID, "", similar.getTime()))
-		}
+		r.RejectionCode, r.Lines = receipt.CodeConflict, w.encodeConflict(&r, current, *similar)
 		current = w.buildFingerprint(&r)
 		isSaved, _ = w.compareReceipt(&r, current)
 	}
