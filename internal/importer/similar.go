@@ -144,6 +144,9 @@ type coincidenceRule struct {
 // Within one minute, a busy store with few prices often has equal totals.
 var coincidenceRules = []coincidenceRule{{true, 10, minCoincidentAmountCount}, {false, 2, 10}}
 
+// controlShift gives the second at which receipts can have equal totals only by chance.
+const controlShift = 17 * time.Second
+
 // findCoincident returns an unmatched receipt that has the totals of e at instant, or nil.
 func (s *recordedSet) findCoincident(e *receipt.Entry, instant time.Time, needsSeconds bool) *recordedReceipt {
 	for _, r := range s.listUnmatched(instant) {
@@ -158,7 +161,7 @@ func (s *recordedSet) findCoincident(e *receipt.Entry, instant time.Time, needsS
 // findCoincidence returns the id of one of entries and that of its unmatched receipt, if they meet rule, and do so well
 // beyond the matches that they have by chance at another second.
 func (s *recordedSet) findCoincidence(entries []*receipt.Entry, rule coincidenceRule) (ids [2]string, isMet bool) {
-	const controlShift, chanceFactor, maxExpectedRunCount = 17 * time.Second, 2, 1e-4
+	const chanceFactor, maxExpectedRunCount = 2, 1e-4
 	chanceCount, count, runLength, amounts, runAmounts := 0, 0, 0, map[int64]bool{}, map[int64]bool{}
 	for _, e := range entries {
 		if rule.needsSeconds && s.findCoincident(e, e.Time.Add(controlShift), true) != nil {

@@ -36,25 +36,31 @@ func (i *Import) findFileCopies() map[*receipt.Entry]fileCopy {
 		for _, e := range entries { // findSimilar skips matched receipts, and so the file's own.
 			receipts[e].isMatched = true
 		}
-		similar, amounts := set.findSimilar(entries), map[int64]bool{}
-		for e, r := range similar {
-			if !receipt.CanBeSameLane(receipts[e].key.Lane, r.key.Lane) {
-				delete(similar, e)
-			} else if r.hasTotals(receipts[e].parts) {
-				amounts[r.parts[0].AmountCents] = true
-			}
-		}
+		similar := set.findSimilar(entries)
+		isEvident := keepSameLaneCopies(similar)
 		for _, e := range entries {
 			receipts[e].isMatched = false
 			r := similar[e]
-			if r != nil &&
-				(len(amounts) >= minCoincidentAmountCount || receipt.IsRoundingOf(receipts[e].key.Number, r.key.Number)) {
+			if r != nil && (isEvident || receipt.IsRoundingOf(receipts[e].key.Number, r.key.Number)) {
 				other := entriesByReceipt[r]
 				copies[e], copies[other] = fileCopy{other, r}, fileCopy{e, receipts[e]}
 			}
 		}
 	}
 	return copies
+}
+
+// keepSameLaneCopies removes the pairs of two lanes from similar, and reports whether the others are no accident.
+func keepSameLaneCopies(similar map[*receipt.Entry]*recordedReceipt) bool {
+	amounts := map[int64]bool{}
+	for e, r := range similar {
+		if !receipt.CanBeSameLane(receipt.ParseID(e.ID).Lane, r.key.Lane) {
+			delete(similar, e)
+		} else if r.hasTotals(e.ListTotals()) {
+			amounts[r.parts[0].AmountCents] = true
+		}
+	}
+	return len(amounts) >= minCoincidentAmountCount
 }
 
 // rejectFileCopy rejects e, since either copy can be the wrong one.

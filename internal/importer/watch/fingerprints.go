@@ -42,6 +42,8 @@ type fingerprint struct {
 
 func (f *fingerprint) getTime() time.Time { return time.Unix(f.UnixTime, 0).UTC() }
 
+func canBeSameLane(a, b fingerprint) bool { return a.Lane == b.Lane || a.Lane == 0 || b.Lane == 0 }
+
 var fingerprintBytes = binary.Size(fingerprint{}) + crc32.Size
 
 type fingerprintDay struct {

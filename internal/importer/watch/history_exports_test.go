@@ -97,3 +97,28 @@ func (h *history) moveOpenFileAway() {
 	// Without a successor, the gap of each later day would hide other losses.
 	h.writeText(name, h.prolog+h.sellReceipt(8))
 }
+
+// exportUnderOtherNumbers writes two exports of the same receipts, whose numbers have a prefix in the second.
+func (h *history) exportUnderOtherNumbers() {
+	if h.format != "csv" {
+		return
+	}
+	text := header
+	for index := range 5 {
+		h.sellReceipt(11)
+		sold := &h.receipts[len(h.receipts)-1]
+		sold.firstCents += index
+		text += sold.formatRecords(h.format)[0]
+	}
+	h.writeText(h.createName(), text)
+	h.sleep(2 * pollInterval)
+	h.writeText(h.createName(), strings.ReplaceAll(text, "\n11,", "\n11,R-"))
+}
+
+// writeZeroedRows writes a journal whose first column is not mapped, and in which a power loss has zeroed a row.
+func (h *history) writeZeroedRows() {
+	if h.format == "csv" {
+		first, lost, last := h.sellReceipt(12), h.sellReceipt(12), h.sellReceipt(12)
+		h.writeText(h.createName(), "Item,"+header+"Milk,"+first+strings.Repeat("\x00", len(lost))+"Milk,"+last)
+	}
+}

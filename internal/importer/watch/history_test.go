@@ -308,6 +308,8 @@ func (h *history) runStep() {
 			step{"truncate spare", 1, h.truncateSpareJournal},
 			step{"move open file away", 1, h.moveOpenFileAway},
 			step{"export under another lane", 1, h.exportUnderAnotherLane},
+			step{"export under other numbers", 1, h.exportUnderOtherNumbers},
+			step{"zero rows", 1, h.writeZeroedRows},
 			step{"change store value", 1, h.exportUnderChangedStoreValue},
 			step{"malformed refund", 1, h.writeMalformedRefund},
 			step{"wrong clock", 1, h.rebootUnderWrongClock},

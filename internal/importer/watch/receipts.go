@@ -28,7 +28,7 @@ const (
 	// Two time zones differ by a multiple of zoneStep, up to maxZoneShift.
 	zoneStep, maxZoneShift = 15 * time.Minute, 19 * time.Hour
 	// mixedScheme is the scheme of a file whose receipts were saved under several, and of the fingerprint of a receipt
-	// that is saved under another lane.
+	// that is saved under another lane, time or number.
 	mixedScheme = math.MaxUint32
 )
 
@@ -76,7 +76,6 @@ func (w *Watcher) buildFingerprint(r *importer.JournalReceipt) fingerprint {
 // another id. The gateway compares the copies that have one id.
 func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint) (isSaved bool, similar *fingerprint) {
 	for _, saved := range w.fingerprints.listByNumber(current.Number, current.getTime()) {
-		isSameLane := saved.Lane == current.Lane || saved.Lane == 0 || current.Lane == 0
 		isSameSecond := saved.UnixTime == current.UnixTime
 		isRepeat := saved.IsSaved && saved.Totals == current.Totals && !hasOtherOriginals(current, saved)
 		switch {
@@ -88,7 +87,7 @@ func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint
 			if !r.IsLinked && saved.UnixTime >= current.UnixTime { // Otherwise the cancelled one has left its number to r.
 				similar = &saved
 			}
-		case !isSameLane || !mapping.CanBeSameTime(saved.getTime(), r.Time):
+		case !canBeSameLane(saved, current) || !mapping.CanBeSameTime(saved.getTime(), r.Time):
 		case saved.ID == current.ID && len(r.Lines) > 0 && current.PartCount < saved.PartCount:
 			similar = &saved // The gateway compares only the transactions that it gets.
 		case saved.ID == current.ID && len(r.Lines) > 0:
@@ -113,7 +112,7 @@ func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint
 			shift := saved.getTime().Sub(instant).Round(zoneStep)
 			if saved.Scheme != current.Scheme && saved.ID != current.ID && saved.Totals == current.Totals &&
 				shift.Abs() <= maxZoneShift && mapping.CanBeSameTime(saved.getTime(), instant.Add(shift)) &&
-				(shift == 0 && saved.Scheme != mixedScheme || saved.Lane == current.Lane || saved.Lane == 0 || current.Lane == 0) {
+				(shift == 0 && saved.Scheme != mixedScheme || canBeSameLane(saved, current)) {
 				return false, &saved
 			}
 		}
@@ -285,6 +284,9 @@ func (w *Watcher) reportMisdatedReceipts(file *watchedFile, receipts []importer.
 // saveReceipts saves those of receipts that are whole and new. With isLegacy it only takes their fingerprints.
 func (w *Watcher) saveReceipts(file *watchedFile, receipts []importer.JournalReceipt, isLegacy bool) error {
 	if err := w.rejectRenamedReceipts(file, receipts); err != nil {
+		return err
+	}
+	if err := w.rejectRepeatedExport(file, receipts); err != nil {
 		return err
 	}
 	if !isLegacy {

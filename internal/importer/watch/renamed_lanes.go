@@ -158,28 +158,45 @@ func (w *Watcher) listRenamedReceipts(
 	return renamed
 }
 
-// rejectRenamedReceipts makes a gap of the day of each of receipts that repeats a saved one under another lane. Each
-// then gets a fingerprint of mixedScheme, so that no later read saves it, even one that has no other receipt.
+// rejectRenamedReceipts makes a gap of the day of each of receipts that repeats a saved one under another lane.
 func (w *Watcher) rejectRenamedReceipts(file *watchedFile, receipts []importer.JournalReceipt) error {
-	renamed, isListed := w.listRenamedReceipts(file, receipts), map[period]bool{}
+	renamed := w.listRenamedReceipts(file, receipts)
 	if renamed == nil {
 		return nil
 	}
-	var lines [][]byte
+	var copies []*importer.JournalReceipt
+	var times []time.Time
 	for _, match := range renamed {
-		r := match.receipt
-		if day := w.roundToDays(period{r.Time, r.Time}); !isListed[day] {
-			isListed[day], lines = true, append(lines, w.encodeGaps(day, fmt.Sprint(r.ID, w.state.SystemTime))...)
-		}
+		copies, times = append(copies, match.receipt), append(times, match.receipt.Time)
 	}
 	w.stageFormerLanes(renamed)
-	if err := w.sink.SaveLines(lines); err != nil {
+	return w.rejectCopies(file, copies, w.encodeDayGaps(copies[0].ID, times),
+		"its receipts may repeat saved ones under another name of their lane")
+}
+
+// encodeDayGaps returns one gap line for each day of times.
+func (w *Watcher) encodeDayGaps(cause string, times []time.Time) (lines [][]byte) {
+	isListed := map[period]bool{}
+	for _, instant := range times {
+		if day := w.roundToDays(period{instant, instant}); !isListed[day] {
+			isListed[day], lines = true, append(lines, w.encodeGaps(day, fmt.Sprint(cause, w.state.SystemTime))...)
+		}
+	}
+	return lines
+}
+
+// rejectCopies saves gapLines in place of copies. Each then gets a fingerprint of mixedScheme, so that no later read
+// saves it, even one that has no other receipt.
+func (w *Watcher) rejectCopies(
+	file *watchedFile, copies []*importer.JournalReceipt, gapLines [][]byte, reason string,
+) error {
+	if err := w.sink.SaveLines(gapLines); err != nil {
 		return err
 	}
-	w.Logger.Warn("a watched file makes days a gap", "file", file.Status.Name, "line", renamed[0].receipt.FileLine,
-		"day_count", len(lines), "error", "its receipts may repeat saved ones under another name of their lane")
-	for _, match := range renamed {
-		entry := w.buildFingerprint(match.receipt)
+	w.Logger.Warn("a watched file makes days a gap", "file", file.Status.Name, "line", copies[0].FileLine,
+		"receipt_count", len(copies), "error", reason)
+	for _, r := range copies {
+		entry := w.buildFingerprint(r)
 		entry.Scheme, entry.IsSaved = mixedScheme, true
 		w.fingerprints.putEntry(entry)
 	}
