@@ -165,6 +165,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Outboxes keep the gateway's doubts](decisions/doubts-in-outboxes.md)
 - [Outboxes keep the verdicts that depend on order](decisions/outboxes-keep-verdicts.md)
 - [A replay changes no settled day](decisions/replay-changes-no-settled-day.md)
+- [Outboxes keep resolutions and deletions](decisions/outboxes-keep-resolutions-and-deletions.md)
 - [Lanes prove only what they deliver](decisions/sources-outside-lanes.md)
 - [The catalog records lane edits](decisions/lane-edits-in-the-catalog.md)
 - [Retention does not wait for a lane](decisions/retention-beside-late-lanes.md)

@@ -209,11 +209,13 @@ func (e *engine) reportDeletedOriginal(line *pos.Line, verdict *Rejection, arriv
 		earliestTime: e.getEarliestSaleTime(maxTime(instant, confirmedAt).Unix()), latestTime: latestTime.Unix(),
 	}
 	if refund.earliestTime > e.state.DeletedThrough {
-		return nil
+		return e.noteDeletedOriginal(line, verdict, arrived)
 	}
 	deletedDays, isRetained, err := e.findChangedDays(refund)
-	if err != nil || isRetained || len(deletedDays) == 0 {
+	if err != nil || isRetained {
 		return err
+	} else if len(deletedDays) == 0 {
+		return e.noteDeletedOriginal(line, verdict, arrived)
 	}
 	e.rejected.addEntry(RejectedEntry{
 		ID: line.OriginalID, Code: CodeTooOld, Day: e.getDay(instant.Unix()), RejectedAt: arrived.now.UTC(),

@@ -5,8 +5,6 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestTakeoverFlagsTheDayOfAResolvedVoidOfADistantOriginal(t *testing.T) {
@@ -31,9 +29,6 @@ func TestTakeoverFlagsTheDayOfAResolvedVoidOfADistantOriginal(t *testing.T) {
 }
 
 func TestTakeoverRejectsNoAckedVoidOfADeletedSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `rejected_transactions 1\.\.1, rejected_transactions 9\.\.9`) {
-		return
-	}
 	s := newLaneStoreWithWindow(t, 4)
 	s.tradeDays(0, 9)
 	s.sendThrough(s.a, newVoidWithLines("void", "a33h0m0s-0", 9*oneDay+10*time.Hour, 100))

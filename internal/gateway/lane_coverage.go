@@ -32,6 +32,9 @@ type laneState struct {
 	// in Unix seconds.
 	MalformedTimes map[uint64]int64 `json:"malformed_times,omitempty"`
 	Verdicts       sharedVerdicts   `json:"verdicts,omitzero"`
+	// UnmarkedThrough is the last day of which a gateway of 0.5.0 may have judged a line, or 0. It has marked no
+	// rejection, and noted no window.
+	UnmarkedThrough cell.Day `json:"unmarked_through,omitzero"`
 	// WindowDays is the correction window as of the last noteWindowEdit, or 0.
 	WindowDays int `json:"window_days,omitempty"`
 	// UnexpectedDays have a line of a lane that is not expected on them, or may lack a direct post that failed. The next
@@ -217,6 +220,7 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 	lanes, adopted := &e.state.Lanes, newSummaryBuilder(a.base)
 	e.discardLaneClaims()
 	e.adoptVerdicts(&adopted)
+	e.adoptUnmarkedDays(a.base)
 	e.limitClearing(adopted.gaps[wire.Gap_CLEARED], adopted.releasedThrough)
 	for day := range adopted.gaps[wire.Gap_CLEARED].intersect(adopted.gaps[wire.Gap_MISSING_LANE]).iterateDays {
 		e.setClearedThrough(day, 0) // A lane has gone missing since the clearing, whose time is not known.

@@ -24,6 +24,8 @@ type testOutbox struct {
 	confirmations []lane.Confirmation
 	// watchedID is that of a line whose id a watcher has derived.
 	watchedID string
+	// isOfProtocol1 makes it an outbox of release 0.5.0.
+	isOfProtocol1 bool
 }
 
 // laneStore is a testStore with the lanes "a" and "b".
@@ -60,12 +62,13 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 	if report.Lane.Outbox == o.id {
 		header.First, header.IsRestart = report.Lane.NextSequence, false
 	}
-	header.Doubts, header.Losses = o.doubts, o.losses
-	if len(o.downtimes) > 0 {
-		header.Version, header.Except = lane.Version, o.downtimes
-	}
+	header.Version, header.Doubts, header.Losses, header.Except = lane.Version, o.doubts, o.losses, o.downtimes
 	if len(o.confirmations) > 0 {
 		header.Confirmations, header.CopyCount = o.confirmations[header.First:], 2
+	}
+	header.IsSignOff = through.After(s.clock.now)
+	if o.isOfProtocol1 {
+		header = header.ConvertToVersion1()
 	}
 	lines := encodeLines(s.t, o.lines[header.First:])
 	for index := range lines {
@@ -76,7 +79,7 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 		s.t.Fatalf("IngestLane(%+v) = %+v, %v", header, report, err)
 	}
 	o.doubts = report.Doubts
-	if o.doubts != header.Doubts {
+	if o.doubts != header.Doubts && !o.isOfProtocol1 {
 		s.deliverThrough(o, through)
 	}
 	return report

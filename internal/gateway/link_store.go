@@ -27,6 +27,10 @@ func (s linkStore) WasRefunded(void, sale *link.Record) bool {
 	return len(refunded) > 0 && refunded.contains(s.getVoidKey(void, sale))
 }
 
+func (s linkStore) WasOriginalDeleted(refund, original *link.Record) bool {
+	return s.wasOriginalDeleted(refund, original)
+}
+
 func (s linkStore) ListWaitingVoidTimes(originalID string) (times []int64) {
 	for _, sequence := range s.rejected.voidsByOriginalID[originalID] {
 		if entry := s.rejected.getEntry(sequence); entry != nil {

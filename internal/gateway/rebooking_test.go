@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestTakeoverKeepsARefundedVoidBesideManyNewRefunds(t *testing.T) {
@@ -20,16 +19,10 @@ func TestTakeoverAddsManySmallRefundsBesideARefundedVoid(t *testing.T) {
 }
 
 func TestReplayWithoutVerdictsKeepsARefundedVoidBesideManyNewRefunds(t *testing.T) {
-	if knownbug.ExpectFailure(t, `SalesCents:21807 .*RefundCents:1746 .* after the takeover, expected .SalesCents:22411`) {
-		return
-	}
 	requireBookingBesideReturns(t, false, 140)
 }
 
 func TestReplayWithoutVerdictsAddsManySmallRefundsBesideARefundedVoid(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 1..1"`) {
-		return
-	}
 	requireBookingBesideReturns(t, false, 40)
 }
 

@@ -146,6 +146,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 		return
 	}
 	isFinal, waitingVoidCounts := e.buffer.PlanFinalDays(options), e.countWaitingVoids()
+	lastIncompleteDay := e.findLastIncompleteDay()
 	getFacts := func(day cell.Day) balance.DayFacts {
 		received := e.state.Received[day]
 		deleted := e.state.Deleted[day]
@@ -159,9 +160,12 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			IsSettled:    e.isSettled(day),
 			WindowDays:   e.getWindowDaysOn(day),
 			WasCurrent:   e.state.Recovery.CurrentDays.contains(day),
+			LacksWindow:  e.state.Recovery.WholeDays.contains(day) && day <= e.state.Lanes.UnmarkedThrough,
+			Sales:        toSalesAmounts(received.Sales),
 			SaleCount:    received.countSales(),
 			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
 			IsFinal:      isFinal(day), IsDeleted: e.isPartlyDeleted(day),
+			HasAllVerdicts:    day > lastIncompleteDay,
 			HasUnlinkedReturn: received.UnlinkedCount > 0,
 			HasUnlinkedVoid:   !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day]+received.EvictedVoidCount > 0,
 		}

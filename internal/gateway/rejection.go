@@ -242,13 +242,15 @@ func (g *Gateway) ReportRejections(receipts []RejectedReceipt) (uint64, error) {
 // ResolveRejections removes the rejected list's entries that have one of ids or of sequences, and returns the version.
 func (g *Gateway) ResolveRejections(ids []string, sequences ...int64) (uint64, error) {
 	return g.updateState(func(e *engine) error {
-		for _, sequence := range slices.Compact(slices.Sorted(slices.Values(sequences))) {
-			if e.rejected.getEntry(sequence) != nil {
-				e.rejected.resolveEntry(sequence)
-			}
-		}
+		selected := slices.Clone(sequences)
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-			for _, sequence := range e.rejected.sequencesByID[id] {
+			selected = append(selected, e.rejected.sequencesByID[id]...)
+		}
+		for _, sequence := range slices.Compact(slices.Sorted(slices.Values(selected))) {
+			if entry := e.rejected.getEntry(sequence); entry != nil {
+				if err := e.noteResolvedLine(entry); err != nil {
+					return err
+				}
 				e.rejected.resolveEntry(sequence)
 			}
 		}

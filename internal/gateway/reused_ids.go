@@ -82,7 +82,8 @@ func (e *engine) checkDistantOriginal(void *link.Record, arrived *arrival) error
 		return nil
 	}
 	original, err := e.links.FindOriginal(void.OriginalID)
-	if original == nil || original.Time > void.Time || e.mayBeSameTransaction(original, time.Unix(void.Time, 0)) {
+	if original == nil || original.Time > void.Time || e.mayBeSameTransaction(original, time.Unix(void.Time, 0)) ||
+		e.wasOriginalDeleted(void, original) {
 		return err
 	}
 	rejected := newRejection(CodeInvalid, "original_id %q of the void is a transaction of %s, before the correction "+

@@ -42,7 +42,7 @@ func TestVoidOfASaleOnTheDayBeforeTheReplayKeepsItsRefund(t *testing.T) {
 }
 
 // takeOverAfterResolvedRejection has a sale of 500 cents on day 2, which edit has rejected and a new id has replaced.
-func takeOverAfterResolvedRejection(t *testing.T, edit func(*chain.Catalog)) *laneStore {
+func takeOverAfterResolvedRejection(t *testing.T, edit func(*chain.Catalog), hasVerdicts bool) *laneStore {
 	s := newLaneStoreWithWindow(t, 4)
 	s.tradeDays(0, 2)
 	correct, sale := s.config.Catalog, newSale("rejected", 2*oneDay+10*time.Hour, 500)
@@ -56,31 +56,35 @@ func takeOverAfterResolvedRejection(t *testing.T, edit func(*chain.Catalog)) *la
 	s.tradeDays(3, 3)
 	s.requireGaps("")
 	s.requireUnverifiedDays("")
-	s.discardDoubts()
+	if !hasVerdicts {
+		s.discardDoubts()
+	}
 	s.takeOverAt(3*oneDay + 12*time.Hour)
 	s.tradeDays(4, 5)
 	return s
 }
 
+func closeAfterDay1(catalog *chain.Catalog) { catalog.Stores[0].Closed = new(getTestDay(1)) }
+
 func setOtherCurrency(catalog *chain.Catalog) { catalog.Currency = "USD" }
 
 func TestTakeoverFlagsTheDayOfAResolvedRejection(t *testing.T) {
 	for name, edit := range map[string]func(*chain.Catalog){
-		"closed":   func(catalog *chain.Catalog) { catalog.Stores[0].Closed = new(getTestDay(1)) },
-		"currency": setOtherCurrency,
+		"closed": closeAfterDay1, "currency": setOtherCurrency,
 	} {
-		t.Run(name, func(t *testing.T) { takeOverAfterResolvedRejection(t, edit).requireUnverifiedDays("0..2") })
+		t.Run(name, func(t *testing.T) { takeOverAfterResolvedRejection(t, edit, false).requireUnverifiedDays("0..2") })
 	}
 }
 
-// See journal/bugs/takeover-counts-resolved-rejections.md.
 func TestTotalsVerifyTheDayOfAResolvedRejectionAfterATakeover(t *testing.T) {
-	if knownbug.ExpectFailure(t, `differ by map\[footfall:-1 sales_cents:-500\]`) {
-		return
-	}
-	s := takeOverAfterResolvedRejection(t, setOtherCurrency)
-	if result := s.closeWithTotals(2, 4500, 0, 41); result.HasMismatch {
-		t.Errorf("the tills' totals differ by %v, expected no difference", result.Differences)
+	for _, edit := range []func(*chain.Catalog){closeAfterDay1, setOtherCurrency} {
+		s := takeOverAfterResolvedRejection(t, edit, true)
+		if result := s.closeWithTotals(2, 4500, 0, 41); result.HasMismatch {
+			t.Errorf("the tills' totals differ by %v, expected no difference", result.Differences)
+		}
+		s.tradeDays(6, 6)
+		s.requireGaps("")
+		s.requireUnverifiedDays("")
 	}
 }
 
@@ -218,9 +222,6 @@ func TestReplayedVoidIsNoGapBesideAnOriginalThatWasDeleted(t *testing.T) {
 }
 
 func TestTakeoverAppliesNoVoidThatHadLackedItsDeletedSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds by day are map\[1970-01-06:\[1200 1200\]\], expected map\[\]`) {
-		return
-	}
 	s := newLaneStoreWithWindow(t, 4)
 	s.tradeDays(0, 1)
 	s.reportUntil(2*oneDay+time.Hour, s.a, s.b) // It ends the log segment of day 1.
@@ -232,11 +233,7 @@ func TestTakeoverAppliesNoVoidThatHadLackedItsDeletedSale(t *testing.T) {
 	s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
 }
 
-// See journal/bugs/takeover-lists-a-gap-for-a-late-void.md.
 func TestReplayedVoidOfADeletedSaleIsNoGapOfAnUnsettledDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `"rejected_transactions 1..1, rejected_transactions 8..8" after the takeover`) {
-		return
-	}
 	s := newLaneStoreWithWindow(t, 4)
 	s.tradeDays(0, 8)
 	s.sendThrough(s.a, newVoid("void", "a33h0m0s-0", 8*oneDay+10*time.Hour))

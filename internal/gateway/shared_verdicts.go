@@ -3,6 +3,7 @@ package gateway
 // Two verdicts depend on the order of arrivals and releases, which a replay does not repeat: whether a prompt void
 // refunds its sale, and whether a malformed line precedes the owner of its id. So they follow the doubts in each reply,
 // and a successor gives a replayed line its first verdict. A missing or outdated one changes no net amount.
+// The verdicts of retention_verdicts.go and resolved_lines.go are shared in the same way.
 // See docs/internals/formats/gateway-checkpoint.md.
 
 import (
@@ -41,12 +42,16 @@ type verdictSet []verdictKey
 
 // sharedVerdicts is the part of a checkpoint that the outboxes copy.
 type sharedVerdicts struct {
-	// RefundedVoids are prompt voids that some gateway has booked as refunds.
+	// RefundedVoids are prompt voids that some gateway has booked as refunds. See also getCompletenessKey.
 	RefundedVoids verdictSet `json:"refunded_voids,omitempty"`
 	// UnclaimedVoids join those once this process has claimed an epoch. An adoption before that can still cancel them.
 	UnclaimedVoids verdictSet `json:"unclaimed_voids,omitempty"`
 	// MalformedLines had an id without an owner at their first delivery.
 	MalformedLines verdictSet `json:"malformed_lines,omitempty"`
+	// ResolvedLines were rejected, and resolved by an operator. See checkResolvedLine.
+	ResolvedLines verdictSet `json:"resolved_lines,omitempty"`
+	// DeletedOriginals are refunds that lacked their originals after a deletion. See getDeletedOriginalKey.
+	DeletedOriginals verdictSet `json:"deleted_originals,omitempty"`
 	// WindowEdits decide the links of refunds. They are shared at any age, since a standby's catalog can be older.
 	WindowEdits windowEdits `json:"window_edits,omitempty"`
 }
@@ -58,6 +63,12 @@ func compareVerdictKeys(a, b verdictKey) int {
 func (s verdictSet) contains(key verdictKey) bool {
 	_, found := slices.BinarySearchFunc(s, key, compareVerdictKeys)
 	return found
+}
+
+// selectSince returns the keys of day and later.
+func (s verdictSet) selectSince(day cell.Day) verdictSet {
+	index, _ := slices.BinarySearchFunc(s, verdictKey{Day: day}, compareVerdictKeys)
+	return s[index:]
 }
 
 // selectLatest returns up to count keys.
@@ -86,6 +97,22 @@ func (s *session) getVoidKey(void, sale *link.Record) verdictKey {
 
 func (s *session) getMalformedLineKey(id string, arrived *arrival) verdictKey {
 	return s.newVerdictKey("malformed", id, arrived.confirmation.Time)
+}
+
+// getCompletenessKey states that RefundedVoids has every refunded void after day. A set drops its earliest keys first,
+// and another secret gives another key, so the statement cannot outlast one of those voids.
+func (s *session) getCompletenessKey(day cell.Day) verdictKey {
+	return verdictKey{day, s.newVerdictKey("complete", day.String(), 0).Hash}
+}
+
+// findLastIncompleteDay returns the last day of which RefundedVoids may lack a refunded void.
+func (e *engine) findLastIncompleteDay() cell.Day {
+	for _, key := range e.state.Lanes.Verdicts.RefundedVoids {
+		if key == e.getCompletenessKey(key.Day) {
+			return key.Day
+		}
+	}
+	return cell.MaxDay
 }
 
 // noteRefundedVoid follows the booking of r. sale is the sale that r is linked to, or nil.
@@ -123,40 +150,62 @@ func (e *engine) appendOwnVerdicts(encodedDoubts string) string {
 		own.RefundedVoids.addKeys(own.UnclaimedVoids...)
 		own.UnclaimedVoids = nil
 	}
+	if hasExpired := len(own.RefundedVoids.selectSince(replayStart)) < len(own.RefundedVoids); hasExpired &&
+		e.findLastIncompleteDay() < replayStart { // The key is replaced, since an unproven day may still need it.
+		own.RefundedVoids.addKeys(e.getCompletenessKey(replayStart))
+	}
 	for _, set := range own.listSharedSets() {
 		*set = slices.DeleteFunc(*set, func(key verdictKey) bool { return key.Day < replayStart })
 	}
-	return encodedDoubts + own.encodeVerdicts(lane.MaxDoubtsBytes-len(encodedDoubts))
+	shared := *own
+	if e.hasClaimed { // Only the outboxes keep this key: one that saves no doubts brings no void of a later gateway.
+		shared.RefundedVoids = slices.Clone(own.RefundedVoids)
+		shared.RefundedVoids.addKeys(e.getCompletenessKey(max(replayStart, e.getDay(e.state.Recovery.Horizon))))
+	}
+	return encodedDoubts + shared.encodeVerdicts(lane.MaxDoubtsBytes-len(encodedDoubts))
 }
 
-func (v *sharedVerdicts) listSharedSets() [2]*verdictSet {
-	return [...]*verdictSet{&v.RefundedVoids, &v.MalformedLines}
+func (v *sharedVerdicts) listSharedSets() [4]*verdictSet {
+	return [...]*verdictSet{&v.RefundedVoids, &v.MalformedLines, &v.ResolvedLines, &v.DeletedOriginals}
 }
 
 // addVerdicts reports whether v lacked one of added.
 func (v *sharedVerdicts) addVerdicts(added sharedVerdicts) bool {
-	hasNewVoid, hasNewEdit := v.RefundedVoids.addKeys(added.RefundedVoids...), v.WindowEdits.addEdits(added.WindowEdits...)
-	return v.MalformedLines.addKeys(added.MalformedLines...) || hasNewVoid || hasNewEdit
+	hasChanged := v.WindowEdits.addEdits(added.WindowEdits...)
+	for index, set := range added.listSharedSets() {
+		hasChanged = v.listSharedSets()[index].addKeys(*set...) || hasChanged
+	}
+	return hasChanged
 }
 
 // encodeVerdicts returns at most maxBytes that start with verdictSeparator, or "" if v is empty or none fits.
+// DeletedOriginals displaces no other verdict, since a till can name an unknown id in each void.
 func (v *sharedVerdicts) encodeVerdicts(maxBytes int) string {
-	for count := max(len(v.RefundedVoids), len(v.MalformedLines), len(v.WindowEdits)); count > 0; count = count * 7 / 8 {
+	kept := *v
+	for {
 		var output []byte
-		for _, set := range v.listSharedSets() {
-			keys, previous := set.selectLatest(count), cell.Day(0)
-			output = binary.AppendUvarint(output, uint64(len(keys)))
-			for _, key := range keys {
+		count := 0
+		for _, set := range kept.listSharedSets() {
+			previous := cell.Day(0)
+			output, count = binary.AppendUvarint(output, uint64(len(*set))), max(count, len(*set))
+			for _, key := range *set {
 				output, previous = binary.AppendUvarint(output, uint64(key.Day-previous)), key.Day
 				output = append(output, binary.LittleEndian.AppendUint64(nil, key.Hash)[:verdictHashBytes]...)
 			}
 		}
-		output = v.WindowEdits.appendEncoded(output)
-		if text := verdictSeparator + base64.RawURLEncoding.EncodeToString(output); len(text) <= maxBytes {
+		switch text := verdictSeparator + base64.RawURLEncoding.EncodeToString(v.WindowEdits.appendEncoded(output)); {
+		case len(text) <= maxBytes && count+len(v.WindowEdits) > 0:
 			return text
+		case count == 0:
+			return ""
+		case len(kept.DeletedOriginals) > 0:
+			kept.DeletedOriginals = kept.DeletedOriginals.selectLatest(len(kept.DeletedOriginals) * 7 / 8)
+		default:
+			for _, set := range kept.listSharedSets() {
+				*set = set.selectLatest(count * 7 / 8)
+			}
 		}
 	}
-	return ""
 }
 
 // decodeVerdicts reads the part of lane.Header.Doubts that follows verdictSeparator.

@@ -55,16 +55,22 @@ func TestVerdictMatchesOnlyUnderTheSecretOfItsWriter(t *testing.T) {
 	s.requireReplayedRefunds(0)
 }
 
-func TestUpgradeSharesTheBookingOfEarlierVoids(t *testing.T) {
-	s := newLaneStoreWithRefundedVoid(t)
+// restartFromVersion8 upgrades the gateway from a checkpoint without verdicts.
+func (s *laneStore) restartFromVersion8() {
 	_, err := s.updateState(func(e *engine) error {
 		e.state.Version, e.state.Lanes.Verdicts, e.state.Lanes.Exchanges, e.needsCheckpoint = 8, sharedVerdicts{}, nil, true
+		e.state.Lanes.WindowDays = 0
 		return nil
 	})
 	s.requireNoError(err)
 	s.discardDoubts()
 	s.restart(s.disk.CopyFiles())
 	s.syncAsNewProcess()
+}
+
+func TestUpgradeSharesTheBookingOfEarlierVoids(t *testing.T) {
+	s := newLaneStoreWithRefundedVoid(t)
+	s.restartFromVersion8()
 	s.sendHeartbeats()
 	s.requireReplayedRefunds(700)
 }

@@ -100,6 +100,7 @@ func (e *engine) upgradeState() error {
 	} else {
 		e.markDroppedQuarantine()
 	}
+	e.noteUnmarkedRejections()
 	e.state.Version, e.needsCheckpoint = stateVersion, true
 	return errors.Join(e.upgradeVerdicts(), e.upgradeOrigins())
 }

@@ -186,7 +186,7 @@ func (e *engine) noteUnrepeatableRejection(member *batch, line *pos.Line, reject
 	}
 }
 
-// checkTime applies the correction window and the store's dates.
+// checkTime applies the correction window and the store's dates, and repeats a rejection that was resolved.
 func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arrival) *Rejection {
 	if rejected := arrived.checkWindow(instant); rejected != nil {
 		return rejected
@@ -205,7 +205,7 @@ func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arriv
 		return newRejection(CodeTooOld, "%s is a closure between days whose raw data is deleted, so a restore would not "+
 			"flag the loss of its sales; remove the closure from the chain file, and send them again", added.Day)
 	}
-	return nil
+	return e.checkResolvedLine(added, arrived)
 }
 
 // isRawDataDeleted reports whether retention can have deleted a transaction of day that is dated unixTime.

@@ -20,7 +20,7 @@ func (e *engine) checkVoid(added *link.Record) error {
 		return err
 	}
 	original, err := e.links.FindOriginal(added.OriginalID)
-	if original != nil && e.isLaterOwner(original, added) {
+	if original != nil && (e.isLaterOwner(original, added) || e.wasOriginalDeleted(added, original)) {
 		original = nil
 	}
 	hasAmount := slices.ContainsFunc(added.Lines, func(line basket.Line) bool { return line.AmountCents != 0 })

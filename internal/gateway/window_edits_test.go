@@ -8,7 +8,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -162,22 +161,17 @@ func TestEditThatOnlyTheSuccessorReceivesMovesNoRefund(t *testing.T) {
 
 // Neither the checkpoint nor the outboxes have an edit that 0.5.0 has applied.
 func TestWindowRaisedBeforeTheUpgradeMovesNoRefund(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds by day are map\[1970-01-02:\[1200 0\]`) {
-		return
-	}
 	s := newLaneStoreWithWindow(t, 3)
 	s.tradeDays(0, 5)
 	s.sendRefunds(oneDay+9*time.Hour, 5, false)
 	s.tradeDays(6, 6)
 	s.editWindow(6)
-	_, err := s.updateState(func(e *engine) error {
-		e.state.Lanes.Verdicts, e.state.Lanes.WindowDays = sharedVerdicts{}, 0
-		return nil
-	})
-	s.requireNoError(err)
-	s.discardDoubts()
+	s.restartFromVersion8()
 	s.tradeDays(7, 7)
 	s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
+	if !s.isFlagged(1) || !s.isFlagged(5) {
+		t.Errorf("the unverified days are %v, expected days 1 and 5 among them", s.GetStatus().Unverified)
+	}
 }
 
 func TestWindowEditsKeepTheFirstTimeOfEachRevision(t *testing.T) {

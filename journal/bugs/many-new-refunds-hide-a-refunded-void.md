@@ -5,5 +5,6 @@
 - **Cause.** The [search for the booking](../decisions/prompt-voids-keep-their-booking.md) has 16 terms. Over 14, it runs only if an amount would fall. It then tries small subsets first, and by reading ends at 100,000 steps before the true one of 14 terms.
 - **Considered, not built.** Searching in every case: among many terms a subset matches by chance.
 - **Fix.** [The outboxes keep each booking](../decisions/outboxes-keep-verdicts.md), and the replay repeats it.
-- **Still open** where no outbox has the booking: the lost gateway was of 0.5.0, the outboxes use protocol 1, the store has no lanes, or over about 200 later voids have displaced it. Two equations with unknown new sales and new refunds do not determine the voids.
-- **Tests.** `gateway.TestTakeoverKeepsARefundedVoidBesideManyNewRefunds`, `gateway.TestTakeoverAddsManySmallRefundsBesideARefundedVoid`, `gateway.TestRandomTakeoversKeepTheBookingOfEachVoid`; for the open case, `gateway.TestReplayWithoutVerdictsKeepsARefundedVoidBesideManyNewRefunds`
+- **Second fix,** for a replay without those. The search keeps one subset for each sum that can still reach zero, so a subset of almost all terms is as cheap as one of a few. It can also show that the log's refunds alone do not explain the adopted ones, and that proof replaces the limit of 14 terms.
+- **Not determined.** If some of the refunds do sum to the adopted ones, or there are over 100,000 partial sums, the voids keep the booking of the replay. The net sales are the same.
+- **Tests.** `gateway.TestTakeoverKeepsARefundedVoidBesideManyNewRefunds`, `gateway.TestTakeoverAddsManySmallRefundsBesideARefundedVoid`, `gateway.TestRandomTakeoversKeepTheBookingOfEachVoid`, `gateway.TestReplayWithoutVerdictsKeepsARefundedVoidBesideManyNewRefunds`, `gateway.TestReplayWithoutVerdictsAddsManySmallRefundsBesideARefundedVoid`, `balance.TestPaidSubsetOfAnySizeIsFound`.

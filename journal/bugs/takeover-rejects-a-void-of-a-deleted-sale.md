@@ -1,7 +1,8 @@
-# A takeover rejects an acked void of a deleted sale (open)
+# A takeover rejects an acked void of a deleted sale
 
 - **Found by** an independent tester (a model), on real processes.
 - **Symptom.** A void with lines names a sale of two windows before, and is acked as a refund. A clean takeover makes both days gaps. 0.5.0 passes.
 - **Cause.** The replay brings the deleted sale back, so `checkDistantOriginal` rejects the void.
-- **Proposed fix.** Treat an original beyond the window as absent for a void with lines, in `checkVoid` and in package `link`, so that the verdict does not depend on retention. The void must then still move to a later owner of the id that another lane delivers. That would also replace the mark of a [resolved void](resolved-void-of-a-distant-original-refunds-twice.md). Nothing was built, for lack of time.
-- **Test.** Marked: `gateway.TestTakeoverRejectsNoAckedVoidOfADeletedSale`.
+- **Fix.** The replay repeats the [absence of the sale](takeover-applies-a-void-of-a-deleted-sale.md), so the void stays a return of its own lines, whichever of the two is replayed first.
+- **Not built.** Treating every original beyond the window as absent. The void would have to move to a later owner of the id that another lane delivers.
+- **Test.** `gateway.TestTakeoverRejectsNoAckedVoidOfADeletedSale`, `gateway.TestEachSuccessorKeepsTheOwnLinesOfAVoidOfADeletedSale`.

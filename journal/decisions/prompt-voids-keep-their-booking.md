@@ -20,4 +20,4 @@ Among many terms some subset matches by chance, and would rebook voids in ordina
 
 Not solved: such a larger day whose late sales and late refunds both exceed its refunded voids, and one with more rebooked voids than the search reaches. Those get the booking of the replay, which is a right answer too.
 
-The search is now only for voids whose booking [no outbox has saved](outboxes-keep-verdicts.md).
+A [later search](../bugs/many-new-refunds-hide-a-refunded-void.md) replaced the limit of 14 terms. The search is now only for voids whose booking [no outbox has saved](outboxes-keep-verdicts.md).

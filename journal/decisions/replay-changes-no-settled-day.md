@@ -25,7 +25,7 @@ It cannot replace the others: on a day of the correction window, a difference is
 **Costs.** After a takeover, a day of the window with such a rejection needs control totals, and keeps the earlier days of the window unverified until then. If the replay saves the rejected line, no totals agree, and the day stays flagged with that amount.
 A store with lanes applies an edit of the window only to refunds that are dated after it. The outboxes keep the last 8 edits, in about 13 bytes each.
 
-**Left open.** [A void of a deleted sale](../bugs/takeover-applies-a-void-of-a-deleted-sale.md), while its own day is not settled.
+**Later.** [Resolutions and deletions](outboxes-keep-resolutions-and-deletions.md) became shared verdicts, and a whole day from before the upgrade is [compared for moved refunds](../bugs/unnoted-window-edit-moves-refunds.md).
 
 **Test.** `recovery.TestRandomTakeoversChangeNoExactDay` compares the versions before and after two clean takeovers, in histories of up to 56 days. Before the fixes 77 of 150 seeds failed.
 In the tester's comparison with a store without faults, the four histories with different exact figures now have none. A history with a conflict every few days and three takeovers fell from 26 exact days of 30 to 7, since it sends no totals.

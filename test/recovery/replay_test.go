@@ -49,6 +49,8 @@ type replayRunner struct {
 	deletedThrough time.Duration
 	// editsAtTakeover adds a window edit that only the successor receives.
 	editsAtTakeover bool
+	// hasLateVoids makes the late refunds of earlier days voids, every second one with lines.
+	hasLateVoids bool
 }
 
 func TestRandomTakeoversChangeNoExactDay(t *testing.T) {
@@ -76,9 +78,6 @@ func TestRaisedWindowLetsNoReplayLinkALateReturnUnflagged(t *testing.T) {
 }
 
 func TestTakeoverMovesNoReturnThatHadLackedItsDeletedSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `takeover_changes_exact_day`) {
-		return
-	}
 	for _, seed := range []uint64{30187, 30484} {
 		if err := newReplayRunner(seed, nil).runHistory(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
@@ -86,9 +85,18 @@ func TestTakeoverMovesNoReturnThatHadLackedItsDeletedSale(t *testing.T) {
 	}
 }
 
+func TestWindowThatOnlyTheSuccessorLowersFlagsNoDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `flag_after_clean_takeover`) {
+		return
+	}
+	if err := newReplayRunner(30285, nil).runHistory(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // newReplayRunner gives every third history only ordinary inputs.
 func newReplayRunner(seed uint64, trace io.Writer) *replayRunner {
-	r := &replayRunner{doubtRunner: newDoubtRunner(seed, trace), editsAtTakeover: seed%5 == 0}
+	r := &replayRunner{doubtRunner: newDoubtRunner(seed, trace), editsAtTakeover: seed%5 == 0, hasLateVoids: seed%5 < 2}
 	r.isClean, r.faultRate, r.lacksOracle = seed%3 == 0, 0, true
 	for index, input := range replayInputs {
 		if index < ordinaryInputCount && r.drawEvent(0.6) || !r.isClean && r.drawEvent(0.3) {
@@ -264,6 +272,9 @@ func (r *replayRunner) addRefunds() {
 		isRetained := sale.Time > max(r.now-currentWindow, r.deletedThrough)
 		switch {
 		case r.drawInput(inputLateRefund, 0.3):
+			if r.hasLateVoids && getDay(sale.Time) < getDay(r.now) {
+				refund.Type, refund.Lines = pos.Void, sale.Lines[:index%2]
+			}
 			r.lateRefunds = append(r.lateRefunds, refund)
 		case isRetained && getDay(sale.Time) < getDay(r.now) && r.drawEvent(0.4):
 			refund.Type, refund.Lines = pos.Void, nil

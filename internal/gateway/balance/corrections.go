@@ -24,6 +24,12 @@ type DayFacts struct {
 	IsSettled bool
 	// WasCurrent is set if the adopted version had every lane's lines of the day so far, and no doubt about it.
 	WasCurrent bool
+	// LacksWindow is set if that version had the day whole, and no gateway has noted the window of its refunds.
+	LacksWindow bool
+	// HasAllVerdicts is set if the log books as a refund each void of the day that an earlier gateway has.
+	HasAllVerdicts bool
+	// Sales sums the log's sales, in the balance or not.
+	Sales Amounts
 	// SaleCount counts the log's sales, including the cancelled ones.
 	SaleCount int64
 	// IsFinal is set if the day's refunds can leave in this release.

@@ -24,6 +24,8 @@ type requirement struct {
 	// kept only until the group is proven or a record is deleted.
 	CancellableAmounts []basket.Amount `json:"cancellable_amounts,omitempty"`
 	PaidAmounts        []basket.Amount `json:"paid_amounts,omitempty"`
+	// ReversedCents sums the returns of the group's sales that the log's voids reverse.
+	ReversedCents int64 `json:"reversed_cents,omitempty"`
 	// Excess is the effects of the log minus the adopted amounts.
 	Excess Amounts `json:"excess,omitzero"`
 	Shortfall
@@ -123,6 +125,8 @@ func (r *reconciliation) findShortfall(g *group) Shortfall {
 	sales := basket.Amount{Cents: max(g.UnmatchedSales.Cents, 0), Units: max(g.UnmatchedSales.Units, 0)}
 	// If the cells had every lane's sales and the log has the same, they booked no cancellation as a refund.
 	hasSameSales, hasUnknownRefund := g.Excess.SelectSales() == Amounts{}, false
+	// Nor did they if the log repeats every refunded void. Equal net sales outweigh that, as in listRebookings.
+	hasSameBookings := g.Excess.Sales != g.Excess.Paid
 	for _, day := range g.Days {
 		facts := r.getFacts(day)
 		saleCount -= facts.SaleCount
@@ -130,12 +134,13 @@ func (r *reconciliation) findShortfall(g *group) Shortfall {
 			sales.Units = 0
 		}
 		hasSameSales = hasSameSales && (g.WasReleased && facts.IsCovered || facts.WasCurrent)
+		hasSameBookings = hasSameBookings && facts.HasAllVerdicts && !facts.HasTotals
 		hasUnknownRefund = hasUnknownRefund || facts.HasUnlinkedVoid
 	}
 	switch {
 	case hasUnknownRefund: // No correction of the refunds paid leaves while that void awaits its original.
 		paidCents = 0
-	case !hasSameSales:
+	case !hasSameSales && !hasSameBookings:
 		paidCents -= g.CancellableCents
 	}
 	return Shortfall{SaleCount: max(saleCount, 0), Sales: sales, PaidCents: max(paidCents, 0)}
@@ -167,7 +172,7 @@ func (g *group) hasRefundedVoids() bool {
 	if _, found := findVoidSubset(g.Excess, terms, Amounts.selectPaid); found {
 		return true
 	}
-	_, found := findZeroSubset(g.Excess, append(terms, g.listRefundRemovals()...), Amounts.selectPaid)
+	_, found, _ := findPaidSubset(g.Excess, append(terms, g.listRefundRemovals()...))
 	return found
 }
 

@@ -156,12 +156,7 @@ func (l *Ledger) SumGain(day cell.Day, getAmounts func(cell.Day) Amounts) (gain 
 	for _, member := range g.Days {
 		gain = gain.Add(getAmounts(member))
 	}
-	for _, void := range g.PromptVoids {
-		if void.IsRebooked {
-			gain = gain.Add(void.getRebooking())
-		}
-	}
-	return gain.Subtract(g.Counted)
+	return g.addRebookings(gain).Subtract(g.Counted)
 }
 
 // AddEffect records the effect on day of a log record that the adopted cells may hold. isArrival is false for a record

@@ -11,37 +11,69 @@ import (
 )
 
 // compareSettledGroups makes each settled group whose log differs from its cells unproven and flagged. It compares a
-// group once, when the log first determines it, since a later arrival is new to the cells.
+// group once, when the log first determines it, since a later arrival is new to the cells. Any other group can
+// gain transactions, so only a move of its refunds counts, and only if their window is not known.
 func (r *reconciliation) compareSettledGroups() {
-	isExempt := func(day cell.Day) bool { facts := r.getFacts(day); return !facts.IsSettled || facts.HasTotals }
+	isExempt := func(day cell.Day) bool {
+		facts := r.getFacts(day)
+		return !facts.IsSettled && !facts.LacksWindow || facts.HasTotals
+	}
 	for _, g := range r.Groups {
 		if g.IsCompared || slices.ContainsFunc(g.Days, isExempt) || !r.isKnown(g) {
 			continue
 		}
 		g.IsCompared, r.hasChanged = true, true
-		if !g.reproducesCells() {
+		isRevisable := slices.ContainsFunc(g.Days, func(day cell.Day) bool { return !r.getFacts(day).IsSettled })
+		if isRevisable && r.hasMovedRefunds(g) || !isRevisable && !g.reproducesCells() {
 			g.IsRefuted, g.UnprovenDays = true, slices.Clone(g.Days)
 			g.setFlag()
 		}
 	}
 }
 
+// AddReversal follows AddEffect for the void of a return of cents, which was linked to a sale of saleDay.
+func (l *Ledger) AddReversal(saleDay cell.Day, cents int64) {
+	l.ensureGroup(saleDay).ReversedCents += max(cents, 0)
+}
+
+// hasMovedRefunds reports whether the log books refunds on another day than the cells of g, although it has no sale and
+// no void of a return that explains it. The lost gateway then had another window.
+func (r *reconciliation) hasMovedRefunds(g *group) bool {
+	excess := g.addRebookings(g.Excess)
+	if excess.Refunds.Cents+g.ReversedCents >= min(excess.Paid.Cents, 0) {
+		return false
+	}
+	getSales := func(day cell.Day) Amounts { return r.getFacts(day).Sales }
+	for day := g.Days[0] - r.windowDays; day <= g.getLastDay(); day++ {
+		if other := r.findGroup(day); other == nil && getSales(day).Footfall > 0 ||
+			other != nil && r.SumGain(day, getSales).Footfall > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// addRebookings returns sum, which has the effects of the log, with the bookings of the balance.
+func (g *group) addRebookings(sum Amounts) Amounts {
+	for _, void := range g.PromptVoids {
+		if void.IsRebooked {
+			sum = sum.Add(void.getRebooking())
+		}
+	}
+	return sum
+}
+
 // reproducesCells reports whether the effects of the log equal the adopted cells, apart from the void of a return. That
 // alone can change a day whose raw data is deleted.
 func (g *group) reproducesCells() bool {
-	excess := g.Excess
-	for _, void := range g.PromptVoids {
-		if void.IsRebooked {
-			excess = excess.Add(void.getRebooking())
-		}
-	}
+	excess := g.addRebookings(g.Excess)
 	if g.HasReversal {
 		excess.Refunds = basket.Amount{}
 	}
 	return excess == Amounts{}
 }
 
-// ListRefutedDays returns the settled days whose replay differs from their cells, and the days whose refunds would move
+// ListRefutedDays returns the days whose replay differs from their cells, and the days whose refunds would move
 // to or from those. Only control totals may prove them to a successor.
 func (l *Ledger) ListRefutedDays() (days []cell.Day) {
 	for _, g := range l.Groups {

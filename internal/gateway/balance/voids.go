@@ -122,19 +122,19 @@ func (r *reconciliation) rebookVoids(g *group) {
 }
 
 // findRebookingsBesideRefunds selects the rebookings with which the adopted refunds paid are a part of the log's. An
-// index past those is a new refund. Among many terms some subset matches by chance, so it then searches only if an
-// adopted amount would fall.
+// index past those is a new refund. Among many terms some subset matches by chance, so it searches only if the log's
+// refunds alone certainly do not explain the adopted ones, or if an adopted amount would fall.
 func (g *group) findRebookingsBesideRefunds(rebookings []Amounts) (indexes []int, found bool) {
 	removals := g.listRefundRemovals()
-	terms := slices.Concat(rebookings, removals)
-	wouldFall := g.Excess.SelectSales().hasNegativeMeasure() || g.Excess.selectPaid().hasNegativeMeasure()
-	if len(removals) == 0 || len(terms) > maxExhaustiveTermCount && !wouldFall {
+	if len(removals) == 0 {
 		return nil, false
 	}
-	if _, found := findZeroSubset(g.Excess, removals, Amounts.selectPaid); found {
-		return nil, true
+	wouldFall := g.Excess.SelectSales().hasNegativeMeasure() || g.Excess.selectPaid().hasNegativeMeasure()
+	if _, found, isExhaustive := findPaidSubset(g.Excess, removals); found || !isExhaustive && !wouldFall {
+		return nil, found
 	}
-	return findZeroSubset(g.Excess, terms, Amounts.selectPaid)
+	indexes, found, _ = findPaidSubset(g.Excess, slices.Concat(rebookings, removals))
+	return indexes, found
 }
 
 // findVoidSubset is findZeroSubset for voids alone, of which it finds larger subsets. It tries them by descending

@@ -83,7 +83,8 @@ func (l *Linker) findInheritedVoids(original *Record) (VoidState, error) {
 	for _, r := range records {
 		if r.IsUndo {
 			state.removeUndone(r)
-		} else if meant := SelectOriginal(originals, r.Time); !r.IsDerived() && meant != nil && meant.ID == original.ID {
+		} else if meant := SelectOriginal(originals, r.Time); !r.IsDerived() && meant != nil && meant.ID == original.ID &&
+			!l.keepsOwnLines(r, original) {
 			state.Time = min(state.Time, r.Time)
 			if r.HasOwnLines() {
 				state.effects = append(state.effects, r)

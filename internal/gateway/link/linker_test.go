@@ -29,10 +29,13 @@ type memoryStore struct {
 	payloads [][]byte
 }
 
-func (*memoryStore) IsOrphaned(*Record) bool        { return false }
-func (*memoryStore) IsSaleDeleted(*Record) bool     { return false }
-func (*memoryStore) MayBeAdopted(*Record) bool      { return false }
-func (*memoryStore) WasRefunded(_, _ *Record) bool  { return false }
+func (*memoryStore) IsOrphaned(*Record) bool       { return false }
+func (*memoryStore) IsSaleDeleted(*Record) bool    { return false }
+func (*memoryStore) MayBeAdopted(*Record) bool     { return false }
+func (*memoryStore) WasRefunded(_, _ *Record) bool { return false }
+
+func (*memoryStore) WasOriginalDeleted(_, _ *Record) bool { return false }
+
 func (*memoryStore) MayBeReplayed(*Record) bool     { return false }
 func (*memoryStore) IsExpired(cell.Day) bool        { return false }
 func (*memoryStore) GetCalendar() calendar.Calendar { return storeCalendar }

@@ -38,6 +38,11 @@ func (r *Record) HasOwnLines() bool {
 	return r.Kind == KindVoid && !r.IsDerived() && r.SaleSequence == 0 && len(r.Lines) > 0
 }
 
+// keepsOwnLines reports whether void stays a return of its own lines, although a replay has brought original back.
+func (l *Linker) keepsOwnLines(void, original *Record) bool {
+	return void.HasOwnLines() && l.store.WasOriginalDeleted(void, original)
+}
+
 // FindVoidRecords returns the voids that name OriginalID, and the records derived from them, oldest first.
 func (l *Linker) FindVoidRecords(originalID string) ([]*Record, error) {
 	idHash := HashID(originalID)
@@ -64,6 +69,7 @@ func (l *Linker) FindVoid(original *Record) (VoidState, error) {
 				state.reinstated = r
 			}
 		case PrecedesOriginal(r, original) && (!isLater || r.HasOwnLines()):
+		case l.keepsOwnLines(r, original):
 		default:
 			// A void that was sent with a conflict's suffix is unambiguous, unlike the other voids and their effects.
 			isAmbiguous := original.SuffixBytes == 0 || r.SuffixBytes > 0

@@ -1,0 +1,77 @@
+package gateway
+
+// An operator who resolves a rejected line has usually entered it again under another id. A replay has another catalog
+// and another order, and would save both. So the resolution is a shared verdict, and a replay rejects the line again.
+// A wrong verdict loses nothing: the line is in the rejected list, and its day is a gap.
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
+)
+
+// getResolvedKey identifies the line with id that is dated unixTime, and is rejected with code.
+func (s *session) getResolvedKey(code, id string, unixTime int64) verdictKey {
+	return s.newVerdictKey("resolved "+code, id, unixTime)
+}
+
+// getResolvedDayKey is getResolvedKey for a line whose entry has no transaction, such as one of another currency.
+func (s *session) getResolvedDayKey(id string, day cell.Day) verdictKey {
+	start, _ := s.store.Calendar.GetDayBounds(day)
+	return s.newVerdictKey("resolved day", id, start.Unix())
+}
+
+// getWithdrawalKey identifies the withdrawal of the resolutions of id on day, since a verdict is never removed.
+func (s *session) getWithdrawalKey(id string, day cell.Day) verdictKey {
+	start, _ := s.store.Calendar.GetDayBounds(day)
+	return s.newVerdictKey("withdrawn", id, start.Unix())
+}
+
+// noteResolvedLine precedes an operator's resolution of entry. Only a rejection that a replay may not repeat has marked
+// its day. A verdict that would also match a saved owner of the id is left out.
+func (e *engine) noteResolvedLine(entry *RejectedEntry) error {
+	if entry.ID == "" || entry.isAnyVoid() || entry.Code == CodeReported || entry.Code == CodeNoLane {
+		return nil
+	}
+	key, isMatch := e.getResolvedDayKey(entry.ID, entry.Day), func(r *link.Record) bool { return r.Day == entry.Day }
+	if entry.Transaction != nil {
+		code, unixTime := CodeInvalid, entry.Transaction.Time.Unix()
+		if entry.Code == CodeConflict {
+			code = CodeConflict
+		}
+		key, isMatch = e.getResolvedKey(code, entry.ID, unixTime), func(r *link.Record) bool { return r.Time == unixTime }
+	}
+	if !e.hasOutsideSource(key.Day) {
+		return nil
+	}
+	owners, err := e.links.ListOwners(entry.ID)
+	if err == nil && !slices.ContainsFunc(owners, isMatch) && e.state.Lanes.Verdicts.ResolvedLines.addKeys(key) {
+		e.needsCheckpoint = true
+	}
+	return err
+}
+
+// checkResolvedLine rejects added if a lane may be repeating a line that was resolved. Any other delivery of such a
+// line is deliberate, and withdraws the verdict.
+func (e *engine) checkResolvedLine(added *link.Record, arrived *arrival) *Rejection {
+	resolved := &e.state.Lanes.Verdicts.ResolvedLines
+	if later := resolved.selectSince(added.Day); len(later) == 0 || later[0].Day != added.Day {
+		return nil
+	}
+	id, code := e.trimReuseSuffix(added), CodeInvalid
+	if resolved.contains(e.getResolvedKey(CodeConflict, id, added.Time)) {
+		code = CodeConflict
+	} else if !resolved.contains(e.getResolvedKey(code, id, added.Time)) &&
+		!resolved.contains(e.getResolvedDayKey(id, added.Day)) {
+		return nil
+	}
+	withdrawal := e.getWithdrawalKey(id, added.Day)
+	mayBeRepeated := arrived.isFromLane && (arrived.isHistory || arrived.isCopy || !e.state.Recovery.IsProven(added.Day))
+	if mayBeRepeated && added.Kind != link.KindVoid && !resolved.contains(withdrawal) {
+		return newRejection(code, "id %q of %s was rejected before, and an operator has resolved it; "+
+			"resolve it again, or resubmit it if it was not entered under another id", id, added.Day)
+	}
+	e.needsCheckpoint = resolved.addKeys(withdrawal) || e.needsCheckpoint
+	return nil
+}
