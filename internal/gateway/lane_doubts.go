@@ -198,6 +198,7 @@ func (e *engine) applyInheritedDoubts() bool {
 	if !e.hasClaimed || len(lanes.Inherited) == 0 {
 		return false
 	}
+	e.state.UnverifiedDays.addAll(e.listUnknownOutsideDays())
 	for _, inherited := range lanes.Inherited {
 		e.markOutsideLanes(inherited.Outside)
 		e.markOutsideLanes(inherited.Unacked)
@@ -218,6 +219,19 @@ func (e *engine) applyInheritedDoubts() bool {
 	lanes.Inherited, e.needsCheckpoint = nil, true
 	e.listRejectedDays()
 	return true
+}
+
+// listUnknownOutsideDays returns the days whose other source only an outbox knows of. This disk has neither recorded
+// nor adopted that source, as after a central loss.
+func (e *engine) listUnknownOutsideDays() (days daySet) {
+	ownDays := slices.Concat(e.listOutsideDays(), e.state.Lanes.UnexpectedDays)
+	for _, inherited := range e.state.Lanes.Inherited {
+		if inherited.Version == 0 { // They follow from a batch to this disk.
+			ownDays = append(ownDays, inherited.Outside...)
+		}
+		days.addAll(inherited.Outside)
+	}
+	return days.subtract(ownDays)
 }
 
 // hasOutsideSource reports whether day has a source outside the lanes, by this disk's knowledge or an outbox's.

@@ -188,3 +188,24 @@ func TestReleaseEndsTheAnnouncementOfHistoryThatIsNotSaved(t *testing.T) {
 		t.Errorf("checkAnnouncement returned %v after the release, expected ErrMarkNotCopied", err)
 	}
 }
+
+func TestTakeoverAfterACentralLossFlagsTheDayOfAnImport(t *testing.T) {
+	s, imported := newSyncedLaneStore(t), newSales("handheld", 12, oneDay+15*time.Hour)
+	s.tradeDays(2, 3)
+	s.importHistory(s.syncCentral, imported...)
+	s.closeWithRecordedCounts(1, 1)
+	s.tradeDays(4, 4)
+	s.syncCentral()
+	s.sendHeartbeats()
+	s.central = newTestStore(t).central
+	s.replaceDisk(nil)
+	s.reportUntil(5*oneDay, s.a, s.b)
+	s.syncAsNewProcess()
+	s.tradeDays(5, 6)
+	if !s.isFlagged(1) || s.isFlagged(2) {
+		t.Fatalf("isFlagged is %t for day 1 and %t for day 2, expected only day 1", s.isFlagged(1), s.isFlagged(2))
+	}
+	s.sendForCodes(true, imported...)
+	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines, imported), 1, 1)
+	s.requireUnverifiedDays("")
+}
