@@ -159,6 +159,9 @@ func (e *engine) prepareCloses(
 	for _, day := range days {
 		e.state.setAssertedTotals(day, asserted[day])
 		_, isChanged := changed[day]
+		if isChanged {
+			e.state.UnmatchedRefundDays.add(day, day)
+		}
 		_, hasTotals := e.state.ControlTotals[day]
 		if isCallerLocal || hasTotals && e.state.RemoteTotals.countComparison(today, day, isChanged) {
 			comparedDays.add(day, day)

@@ -68,46 +68,61 @@ func (e *engine) markDowntimes() {
 	}
 }
 
-// listDifferingRefundDays returns the unverified days, and those of a lane's downtime, whose totals have other refunds
-// or voids than the gateway. An import follows its own refunds, and a lane that is only late delivers them. The sign of
-// a difference must not matter, since a remote caller could search for a withheld refund with it.
-func (e *engine) listDifferingRefundDays() (days daySet) {
-	waitingVoidCounts := e.countWaitingVoids()
-	var downtimeDays daySet
+// markDifferingRefunds follows totals that have other refunds or voids than the gateway. An import follows its own
+// refunds, a lane that is only late delivers them, and the ledger and the rejected list flag those that they lack. The
+// sign of a difference must not matter, since a remote caller could search for a withheld refund with it.
+func (e *engine) markDifferingRefunds() {
+	waitingVoidCounts, gaps := e.countWaitingVoids(), &e.builder.gaps
+	var downtimeDays, differingDays daySet
 	for _, cursor := range e.state.Lanes.Cursors {
 		for _, span := range cursor.Downtimes {
 			downtimeDays.addAll(e.listSpanDays(span))
 		}
 	}
-	for day := range e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].iterateDays {
-		if !downtimeDays.contains(day) && (e.hasLanes(day) || !e.state.UnverifiedDays.contains(day)) {
-			continue
-		}
+	for day := range gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].iterateDays {
 		differences := e.compareControlTotals(day, waitingVoidCounts[day])
 		count, hasOtherCount := differences["transaction_count"]
-		if e.state.Origins[day].Origins&anyImport == 0 &&
-			(differences["refund_cents"] != 0 || hasOtherCount && count != differences["footfall"]) {
-			days.add(day, day)
+		if differences["refund_cents"] == 0 && (!hasOtherCount || count == differences["footfall"]) {
+			continue
+		}
+		differingDays.add(day, day)
+		switch {
+		case e.state.Origins[day].Origins&anyImport != 0:
+		case downtimeDays.contains(day) || !e.hasLanes(day) && e.state.UnverifiedDays.contains(day):
+			e.markMissingRefunds(daySet{{First: day, Last: day}})
+		case e.state.UnmatchedRefundDays.contains(day) && e.state.Recovery.IsProven(day) &&
+			!gaps[wire.Gap_MISSING_LANE].contains(day) && !gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(day):
+			e.addRevisableDays(day) // Only these totals show a loss, so their agreement ends the flags.
 		}
 	}
-	return days
+	if matchedDays := e.state.UnmatchedRefundDays.subtract(differingDays); len(matchedDays) > 0 {
+		e.state.UnmatchedRefundDays, e.needsCheckpoint = e.state.UnmatchedRefundDays.subtract(matchedDays), true
+	}
 }
 
-// markMissingRefunds flags the days that a missing refund of each of days can revise, until that day is verified. Their
-// own control totals do not count it. They are all that it can, since the mark must not show the day of one basket.
+// markMissingRefunds flags the days that a missing refund of each of days can revise, until that day is verified.
 func (e *engine) markMissingRefunds(days daySet) {
 	for day := range days.subtract(e.state.VerifiedDays).iterateDays {
-		revised := e.listRevisableDays(day)
-		revised.addAll(e.state.RevisedDays[day])
-		if slices.Equal(revised, e.state.RevisedDays[day]) {
-			continue
-		} else if e.state.RevisedDays == nil {
-			e.state.RevisedDays = map[cell.Day]daySet{}
+		e.addRevisableDays(day)
+		if len(e.state.RevisedDays[day]) > 0 && !e.state.UnverifiedDays.contains(day) {
+			e.state.UnverifiedDays.add(day, day)
+			e.needsCheckpoint = true
 		}
-		e.state.UnverifiedDays.add(day, day)
-		e.state.RevisedDays[day], e.needsCheckpoint = revised, true
-		e.addUnexpectedDays(revised)
 	}
+}
+
+// addRevisableDays extends state.RevisedDays by the days that a missing refund of day can revise. Their own control
+// totals do not count it. They are all that it can, since the mark must not show the day of one basket.
+func (e *engine) addRevisableDays(day cell.Day) {
+	revised := e.listRevisableDays(day)
+	revised.addAll(e.state.RevisedDays[day])
+	if slices.Equal(revised, e.state.RevisedDays[day]) {
+		return
+	} else if e.state.RevisedDays == nil {
+		e.state.RevisedDays = map[cell.Day]daySet{}
+	}
+	e.state.RevisedDays[day], e.needsCheckpoint = revised, true
+	e.addUnexpectedDays(revised)
 }
 
 // addUnexpectedDays keeps the lanes from proving days, also to a successor. It returns those that have lanes.

@@ -26,6 +26,8 @@ type importState struct {
 	// RevisedDays has each imported day that is unverified or differs, with the other days that its refunds have changed.
 	// markMissingRefunds adds those that a missing refund would have changed.
 	RevisedDays map[cell.Day]daySet `json:"revised_days,omitempty"`
+	// UnmatchedRefundDays have control totals whose refunds have differed ever since they were sent.
+	UnmatchedRefundDays daySet `json:"unmatched_refund_days,omitempty"`
 	// RefundTimes has, for those days, the ascending Unix times of the imports' returns and voids.
 	RefundTimes map[cell.Day][]int64 `json:"refund_times,omitempty"`
 	// CurrencyDays has the days imported in each currency while the chain file named none.
@@ -104,7 +106,8 @@ func (e *engine) listRevisedDays() (days daySet) {
 		isCleared := e.builder.gaps[wire.Gap_CLEARED].contains(day) && !e.state.VerifiedDays.contains(day)
 		isExpired := day < e.getFirstRevisableDay(e.clock.now.Unix()) && e.state.Deleted[day].IDSum != 0
 		switch {
-		case isCleared, e.state.UnverifiedDays.contains(day), e.findControlDifferences(day, waitingVoidCounts[day]) != nil:
+		case isCleared, e.state.UnverifiedDays.contains(day), e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].contains(day),
+			e.findControlDifferences(day, waitingVoidCounts[day]) != nil:
 			days.addAll(revised)
 			if isExpired && e.state.Deleted[day].IDSum == e.state.Received[day].IDSum {
 				delete(e.state.RefundTimes, day)

@@ -77,6 +77,25 @@ func TestTotalsThatShowARefundOfADowntimeFlagTheDayOfItsSale(t *testing.T) {
 	}
 }
 
+func TestTotalsThatShowAMissingRefundFlagTheDayOfItsSaleUntilTheyAgree(t *testing.T) {
+	s := newVerifiedStore(t)
+	s.send(newSales("second", 20, 35*time.Hour)...)
+	s.advanceTo(3 * oneDay)
+	_, err := s.CloseDay(getTestDay(1), ControlTotals{RefundCents: new(int64(100))}, localCaller)
+	s.requireNoError(err)
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	s.settle()
+	if !s.isFlagged(0) {
+		t.Error("day 0 is exact, although the totals of day 1 show a missing refund")
+	}
+	s.send(newReturn("return", "first-0", 36*time.Hour, 100))
+	s.settle()
+	s.requireUnverifiedDays("")
+	s.send(newReturn("late", "first-1", 36*time.Hour, 100)) // It outdates the totals, and shows no loss.
+	s.settle()
+	s.requireUnverifiedDays("")
+}
+
 // The input is that of an ordinary restart.
 func TestRefundThatADowntimeDropsFlagsItsSaleWithoutTotals(t *testing.T) {
 	if knownbug.ExpectFailure(t, `day 0 is exact without the refund of its sale`) {

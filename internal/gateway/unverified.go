@@ -41,7 +41,7 @@ func (g *Gateway) MarkUnverified(mark ImportMark) (uint64, error) {
 func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	e.markDowntimes()
 	e.markTradedDays()
-	e.markMissingRefunds(e.listDifferingRefundDays())
+	e.markDifferingRefunds()
 	days := slices.Clone(e.state.UnverifiedDays)
 	days.removeAll(e.state.VerifiedDays)
 	days.removeAll(e.state.Lanes.CoveredDays.subtract(e.listOutsideDays()).subtract(e.state.Lanes.UnexpectedDays))
