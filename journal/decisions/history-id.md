@@ -24,7 +24,7 @@ A former replica is in no quorum, so its state can be refused instead. That need
 ## Costs
 
 - 10 bytes in each push and summary, and 9 in each entry of a status.
-- Two ids also arise if a store's first write is never acked, or if a gateway of 0.5.0, which writes 0, follows a later one. If the only holders of the newer state then restart, the store waits for its gateway.
+- Two ids also arise if a store's first write is never acked, or if a gateway of 0.5.0, which writes 0, follows a later one. If the only holders of the newer state then restart, the store waits for its gateway. That caused no promise in 1,000 seeds of `simulation.TestPromisesHoldUnderFaults`, which has no gateway of 0.5.0.
 - A refused former replica keeps its shard until the members' head passes its own, as at the gateway's next start.
 
 ## Not covered
