@@ -69,7 +69,7 @@ func (e *csvExport) resolveRepeatedRows(mapping *mapping.Mapping, isJournal bool
 	}
 	if !mapping.WritesEqualRows {
 		e.rejectDiscountedRepeats(mapping.VoidStyle)
-		e.rejectEqualRows()
+		e.rejectEqualRows(isJournal)
 		e.rejectFreeRepeats()
 	} else if !isJournal { // A journal's later receipts are not written yet.
 		e.rejectLoneDiscounts(mapping.VoidStyle)
@@ -145,7 +145,8 @@ func (c *csvReceipt) hasEqualRows(lastIndexes map[uint64]int) (hasEqualRows, isS
 
 // rejectEqualRows rejects the receipts whose equal rows can be a small overlap, unless a subtotal rules out a second
 // copy, or the file shows that the till writes equal rows: a receipt has some that are no such overlap, or many do.
-func (e *csvExport) rejectEqualRows() {
+// A journal's day is exact without totals, so there nothing but a subtotal excuses a repeat of several different rows.
+func (e *csvExport) rejectEqualRows(isJournal bool) {
 	var ambiguousReceipts []*csvReceipt
 	isUsual, numberedCount, lastIndexes := false, 0, map[uint64]int{}
 	for _, c := range e.receipts {
@@ -169,6 +170,11 @@ func (e *csvExport) rejectEqualRows() {
 			c.SetError(errEqualRows)
 		default:
 			ambiguousReceipts = append(ambiguousReceipts, c)
+		}
+	}
+	for _, c := range ambiguousReceipts {
+		if length := c.getCopyLength(); isJournal && !c.hasLineNumbers() && 1 < length && length < len(c.rowHashes) {
+			c.SetError(errEqualRows)
 		}
 	}
 	// Each join of exports can repeat a whole receipt, but it seldom falls beside a discount.

@@ -74,3 +74,19 @@ func TestResemblanceOfFewReceiptsOrOfAnotherLaneIsNoRepeat(t *testing.T) {
 		})
 	}
 }
+
+func TestAppendedCopyOfTheLastReceiptIsAGap(t *testing.T) {
+	formatReceipt := func(number int) string {
+		return formatRows(number) + strings.Replace(formatRows(number), "milk", "bread", 1)
+	}
+	for option, expected := range map[string]string{"false": "3:200 gap", "true": "2:400 3:200"} {
+		runFixture(t, func(f *fixture) {
+			f.writeText(".mapping", strings.Replace(mappingText, "rows: true", "rows: "+option, 1))
+			f.appendText("journal", header+formatRows(1)+formatReceipt(1)+formatReceipt(2))
+			f.startWatcher()
+			f.requireSaved(0, "1:300", false)
+			f.appendText("journal", formatReceipt(2)+formatReceipt(3)+formatRows(4, 4))
+			f.requireSaved(idleTimeout, expected+" 4:200", true)
+		})
+	}
+}
