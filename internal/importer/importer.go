@@ -75,7 +75,14 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return combineSources(shared, sources, totalsFile)
+	i, err := combineSources(shared, sources, totalsFile)
+	if err == nil {
+		err = i.checkTaxFlags()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return i, nil
 }
 
 func combineSources(shared *mapping.Settings, sources []*receipt.Source, totalsFile *receipt.Source) (*Import, error) {
@@ -87,9 +94,6 @@ func combineSources(shared *mapping.Settings, sources []*receipt.Source, totalsF
 	i := &Import{Settings: shared, sources: sources, statedTotals: totalsFile.Totals}
 	for _, s := range sources {
 		i.addSource(s)
-	}
-	if err := i.checkTaxFlags(); err != nil {
-		return nil, err
 	}
 	if err := i.checkChainCurrency(); err != nil {
 		i.report.Warnings = append(i.report.Warnings, err.Error())

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
@@ -69,6 +70,10 @@ type Journal struct {
 	IsArchive                 bool
 	// UnlistedTimes has the time of each skipped record whose store value the mapping does not list, or the zero time.
 	UnlistedTimes []time.Time
+	// TaxDay advances that of the request, unless it is 0.
+	TaxDay cell.Day
+	// LeadingNULCount is the number of NUL bytes that precede the file's text.
+	LeadingNULCount int64
 }
 
 // JournalState says what a till can still add to a CSV file.
@@ -93,6 +98,8 @@ type JournalRequest struct {
 	// OpenSince, unless it is zero, exempts the receipts from that time on from JournalIdle.
 	OpenSince time.Time
 	Now       time.Time
+	// TaxDay is the last business day of which a receipt of any file has stated a tax, or 0.
+	TaxDay cell.Day
 	// StepBytes bounds the new text of one read. The default is 16 MiB.
 	StepBytes int64
 	// IsLegacy makes MayGrow what it was in release 0.5.0, which read a file whole, and knew only the lanes in ids.
@@ -114,6 +121,7 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 		return journal, err
 	}
 	journal = Journal{Next: request.Position, HasMore: w.hasMore, HasPartialRecord: w.isCut, IsArchive: w.isArchive}
+	journal.LeadingNULCount = int64(w.nulCount)
 	if len(bytes.TrimSpace(w.text)) == 0 && !w.hasMore {
 		return journal, nil
 	}
@@ -136,7 +144,8 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 	if err != nil {
 		return journal, err
 	}
-	if err := i.checkChainCurrency(); err != nil {
+	journal.TaxDay, err = i.checkJournalTaxes(request.TaxDay, i.GetBusinessDay(request.Now))
+	if err := cmp.Or(err, i.checkChainCurrency()); err != nil {
 		return journal, err
 	}
 	for _, value := range slices.Sorted(maps.Keys(p.source.UnlistedStores)) {
@@ -266,39 +275,6 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 		addReceipt(added, r.Lines)
 	}
 	return receipts
-}
-
-func sortByPosition(receipts []JournalReceipt) (sorted []*JournalReceipt) {
-	for index := range receipts {
-		sorted = append(sorted, &receipts[index])
-	}
-	slices.SortStableFunc(sorted, func(a, b *JournalReceipt) int { return a.records[0].start - b.records[0].start })
-	return sorted
-}
-
-// markGrowingReceipts assumes that a lane writes one receipt at a time, so a receipt has ended once its lane has begun
-// another. If the window shows otherwise, any receipt may grow.
-func markGrowingReceipts(receipts []JournalReceipt, isLegacy bool) {
-	lastByLane, lastStart, isInterleaved := map[string]*JournalReceipt{}, 0, false
-	for _, current := range sortByPosition(receipts) {
-		if current.ID == "" {
-			continue
-		}
-		lane := current.Lane
-		if isLegacy {
-			lane = receipt.ParseID(current.ID).Lane
-		}
-		previous := lastByLane[lane]
-		lastByLane[lane], lastStart = current, current.records[0].start
-		isInterleaved = isInterleaved || previous != nil && previous.records[len(previous.records)-1].start > lastStart
-	}
-	for index, current := range receipts {
-		// A last row without an id can be the first half of one with a quoted line break.
-		receipts[index].MayGrow = isInterleaved || current.ID == "" && current.records[0].start > lastStart
-	}
-	for _, last := range lastByLane {
-		last.MayGrow = true
-	}
 }
 
 // advancePosition moves j.Next to the end of p, and removes the receipts that an earlier read has returned for saving.

@@ -90,6 +90,8 @@ type journalWindow struct {
 	prefixHash *xxh3.Hasher
 	// hasMore is set if the file continues, and isCut if it is an archive that lacks its end.
 	hasMore, isCut, isArchive bool
+	// nulCount is the number of NUL bytes that the file has before its text.
+	nulCount int
 	// isDecoded is set if text is UTF-8 whatever the mapping's encoding is.
 	isDecoded bool
 }
@@ -105,11 +107,10 @@ func (w *journalWindow) openText(input io.Reader, encodingName string) (io.Reade
 		}
 		buffered, w.isArchive = bufio.NewReaderSize(archive, bufferBytes), true
 	}
-	nulCount := 0
 	for {
 		prefix, err := buffered.Peek(bufferBytes)
 		text := bytes.TrimLeft(prefix, "\x00")
-		nulCount += len(prefix) - len(text)
+		w.nulCount += len(prefix) - len(text)
 		_, _ = buffered.Discard(len(prefix) - len(text)) // These bytes are buffered.
 		if len(text) > 0 || errors.Is(err, io.EOF) {
 			break
@@ -133,7 +134,7 @@ func (w *journalWindow) openText(input io.Reader, encodingName string) (io.Reade
 	}
 	w.isDecoded = true
 	// An odd NUL byte is half of the first code unit.
-	return encoding.NewDecoder().Reader(io.MultiReader(bytes.NewReader(make([]byte, nulCount%2)), buffered)), nil
+	return encoding.NewDecoder().Reader(io.MultiReader(bytes.NewReader(make([]byte, w.nulCount%2)), buffered)), nil
 }
 
 type lineCounter struct{ count int }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
@@ -119,8 +120,23 @@ func (i *Import) checkChainCurrency() error {
 
 // checkTaxFlags judges the flags of all files together, since a file of one transaction can have only zero-rated items.
 func (i *Import) checkTaxFlags() error {
-	if !slices.ContainsFunc(i.entries, func(e *receipt.Entry) bool { return e.Tax.IsIncluded }) {
+	isMapped := i.Mapping.PricesIncludeTax != nil && *i.Mapping.PricesIncludeTax
+	if !isMapped && !slices.ContainsFunc(i.entries, func(e *receipt.Entry) bool { return e.Tax.IsIncluded }) {
 		return nil
 	}
 	return receipt.RequireStatedTax(i.entries)
+}
+
+// checkJournalTaxes is checkTaxFlags for one of a watcher's files, in which a receipt of taxDay has stated a tax. That
+// excuses a single receipt of no later day. It returns taxDay, advanced by the receipts until today.
+func (i *Import) checkJournalTaxes(taxDay, today cell.Day) (cell.Day, error) {
+	if len(i.entries) == 1 && i.entries[0].GetDay() <= taxDay {
+		return taxDay, nil
+	}
+	for _, e := range i.entries {
+		if e.Tax.IsStated && e.GetDay() <= today {
+			taxDay = max(taxDay, e.GetDay())
+		}
+	}
+	return taxDay, i.checkTaxFlags()
 }

@@ -14,4 +14,4 @@ Applying the rule for edited mappings to each receipt was not chosen. With short
 
 **Tests.** `watch.TestExportInAnotherZoneOrRenumberedSavesNoReceiptAgain`, `TestExportThatAZoneMovesPastMidnightFlagsBothDays`, `TestResemblanceOfFewReceiptsOrOfAnotherLaneIsNoRepeat`, and the step `export under other numbers` of the random histories.
 
-**Seen on the way.** With the new steps, seed 99 of the fault histories (`-histories 150`) saves three receipts twice, on a day that other faults flag. It renames one lane twice within minutes, during a downtime, and the unchanged rule for renamed lanes does not find the first repeat. It was not traced further.
+**Seen on the way.** With the new steps, seed 99 of the fault histories (`-histories 150`) saves three receipts twice, on a day that other faults flag. A lane has its former name again one second after the renamed export, and that later file is read first. Three matches are then no majority of the period that both names cover, which the unchanged rule for renamed lanes requires.

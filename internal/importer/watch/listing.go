@@ -95,6 +95,7 @@ func (w *Watcher) addFile(id fileID, listed listedFile, predecessor *watchedFile
 	file.listed.isPresent = true
 	if predecessor != nil { // The file can have been truncated before a read has found its header.
 		file.Position = predecessor.Position.Truncate()
+		file.FormerSize = cmp.Or(predecessor.Status.Size, predecessor.FormerSize)
 	} else if !w.previousListingTime.IsZero() {
 		file.namedAt = w.listedAt
 	}

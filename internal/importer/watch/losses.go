@@ -151,6 +151,7 @@ func (w *Watcher) loseContent(file *watchedFile, status fileStatus, wasRead bool
 		w.losses = append(w.losses, lost)
 	}
 	w.addFormerContent(file.fileRecord)
+	w.state.HasTruncation = w.state.HasTruncation || file.listed.isPresent
 	file.fileRecord = fileRecord{
 		Status: file.Status, Position: file.Position.Truncate(), Unread: file.Unread, ListedAt: file.ListedAt,
 		WrittenAt: file.WrittenAt, Mapping: w.mappingHash, IsAppended: file.IsAppended, IsRotated: file.IsRotated,

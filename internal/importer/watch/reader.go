@@ -63,7 +63,8 @@ func (w *Watcher) advanceFile(ctx context.Context, file *watchedFile) error {
 		return nil
 	}
 	state, unsaved := w.getReadState(file), file.Pending.join(file.Unreadable)
-	mayReadOtherwise := state != file.readState || file.readRevision != w.Options.Catalog.Revision
+	mayReadOtherwise := state != file.readState || file.readRevision != w.Options.Catalog.Revision ||
+		file.HasReadError && file.readTaxDay != w.state.TaxDay
 	if !file.Unread.isEmpty() || !unsaved.isEmpty() && mayReadOtherwise {
 		start := time.Now()
 		if start.Before(file.nextReadAt) {
@@ -167,6 +168,7 @@ func (w *Watcher) readJournal(
 		journal, err = importer.ReadJournal(ctx, input, importer.JournalRequest{
 			Options: w.Options, Path: file.Status.Name, Position: file.Position, Now: w.latestTime,
 			State: state.JournalState, OpenSince: state.openSince, StepBytes: w.stepBytes, IsLegacy: isLegacy,
+			TaxDay: w.state.TaxDay,
 		})
 		if info, statError := handle.Stat(); statError == nil && info.Size() < size {
 			return fs.ErrNotExist // It has been truncated since the listing.
@@ -201,6 +203,10 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 	before := file.fileRecord
 	var omitted []importer.JournalReceipt
 	if err == nil {
+		if err := w.reportZeroedStart(file, journal); err != nil {
+			return err
+		}
+		w.state.TaxDay = max(w.state.TaxDay, journal.TaxDay)
 		omitted = w.omitHistory(file, &journal)
 		if err := w.saveReceipts(file, journal.Receipts, file.LegacySize > 0); err != nil {
 			return err
@@ -214,6 +220,7 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 		w.noteUnlistedStore(file, journal, before.Unreadable)
 	}
 	file.readRevision, file.readState, file.isInterrupted = w.Options.Catalog.Revision, state, false
+	file.readTaxDay = w.state.TaxDay
 	file.hasMore, file.isNew, file.readStatus = err == nil && journal.HasMore, false, file.Status
 	switch {
 	case file.hasMore:

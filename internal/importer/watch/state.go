@@ -14,6 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/importer"
 )
@@ -67,12 +68,18 @@ type directoryState struct {
 	HasOtherSchemes bool   `json:"has_other_schemes,omitzero"`
 	// HasLinkedFormat is set once a file has been in a format whose refunds name their originals under any mapping.
 	HasLinkedFormat bool `json:"has_linked_format,omitzero"`
+	// TaxDay is that of importer.JournalRequest.
+	TaxDay cell.Day `json:"tax_day,omitzero"`
+	// HasTruncation is set once a file has been overwritten, or has had NUL bytes that a truncation explains.
+	HasTruncation bool `json:"has_truncation,omitzero"`
 }
 
 // fileRecord is what the watcher knows of one file.
 type fileRecord struct {
 	Status   fileStatus               `json:"status"`
 	Position importer.JournalPosition `json:"position,omitzero"`
+	// FormerSize is the last size other than 0 of an earlier file of its name.
+	FormerSize int64 `json:"former_size,omitzero"`
 	// Unread has the store times in which the file may have got bytes that are not read yet.
 	Unread period `json:"unread,omitzero"`
 	// Pending has the times of the receipts that may grow, and Unreadable those that a cut or unreadable file can lack.
@@ -120,10 +127,12 @@ type watchedFile struct {
 	fileRecord
 	id     fileID
 	listed listedFile
-	// readStatus, readState and readRevision describe the last read, and filledAt is when it first found a record.
+	// readStatus, readState, readRevision and readTaxDay describe the last read, and filledAt is when it first found a
+	// record.
 	readStatus           fileStatus
 	readState            readState
 	readRevision         uint64
+	readTaxDay           cell.Day
 	filledAt, nextReadAt time.Time
 	// namedAt is when it was first listed, if no other file had its name then.
 	namedAt time.Time

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -34,6 +35,46 @@ func TestZeroedRowsOfACSVJournalAreAGap(t *testing.T) {
 			if f.refundGapTimes == nil {
 				t.Errorf("%q flags no correction window, although a lost row can be a refund", text)
 			}
+		})
+	}
+}
+
+func TestZeroedStartOfANewJournalIsAGap(t *testing.T) {
+	zeroed := strings.Repeat("\x00", len(formatLines(3)))
+	for _, text := range []string{zeroed + formatLines(4), zeroed} {
+		runFixture(t, func(f *fixture) {
+			f.appendText("journal", formatLines(1, 2))
+			f.startWatcher()
+			f.requireSaved(idleTimeout, "1:100 2:100", true)
+			f.moveFile("journal", f.getPath("journal.1"))
+			f.appendText("journal", text)
+			f.requireGaps(2*idleTimeout, 0)
+			if f.refundGapTimes == nil {
+				t.Errorf("%q flags no correction window, although a lost line can be a refund", text)
+			}
+		})
+	}
+}
+
+func TestSparseStartAfterATruncationIsNoGap(t *testing.T) {
+	for _, isMirrored := range []bool{false, true} {
+		runFixture(t, func(f *fixture) {
+			f.startWatcher()
+			f.requireGaps(0)
+			f.appendText("journal", formatLines(1))
+			for number := 2; number <= 4; number++ {
+				f.requireGaps(idleTimeout)
+				text := f.readText("journal")
+				f.writeText(fmt.Sprint("journal.", number), text)
+				text = strings.Repeat("\x00", len(text)) + formatLines(number)
+				if isMirrored {
+					f.writeText(".temporary", text)
+					f.moveFile(".temporary", f.getPath("journal"))
+				} else {
+					f.writeText("journal", text)
+				}
+			}
+			f.requireSaved(idleTimeout, "1:100 2:100 3:100 4:100", true)
 		})
 	}
 }
