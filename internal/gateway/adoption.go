@@ -42,6 +42,7 @@ func (e *engine) adoptCells(a adoption) error {
 	e.state.Recovery = recovery{
 		Reason: a.reason, Quarantine: previous.Quarantine, LogStart: e.state.Log.Start, Archived: previous.Archived,
 	}
+	e.adoptEarlyCloses(a.base)
 	if a.reason == wire.Gap_GATEWAY_REPLACED {
 		e.extendQuarantine(a.base)
 		e.clock.discardDowntimesBefore(a.base.ReleasedThrough)

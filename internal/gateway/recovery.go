@@ -54,6 +54,8 @@ type recovery struct {
 	ReopenedDays daySet `json:"reopened_days,omitempty"`
 	// UnallocatedDays have sales that have lost their hour and category since the adoption.
 	UnallocatedDays daySet `json:"unallocated_days,omitempty"`
+	// UnforcedDays may have closed early before the adoption, so the idle release forces none of their sales.
+	UnforcedDays daySet `json:"unforced_days,omitempty"`
 }
 
 // quarantineRange is the transactions of Days that are dated before Before, in Unix seconds.

@@ -119,6 +119,7 @@ func (e *engine) releaseBacklog() error {
 func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 	e.backlogCount, options.NegativeDays = 0, e.listCaveatDays(wire.Caveat_NEGATIVE_HOURLY_CATEGORY)
 	options.NegativeRefundDays = e.listCaveatDays(wire.Caveat_NEGATIVE_REFUND_PAID)
+	options.UnforcedDays = e.state.Recovery.UnforcedDays
 	var released privacy.Release
 	var hasChanged bool
 	version := e.getNextVersion()

@@ -6,6 +6,19 @@
 
 **Cause.** `earlyClosedDays` and `followsEarlyClose` exist only in the fold snapshot. The successor adopts a day without a reserve, and its idle release forces the replayed or new sale.
 
-**Open. Proposed fix,** not tried: at an adoption, add to `earlyClosedDays` each day that the adopted summary shows as released within its late window. A replay after that window also needs the outbox's confirmation time, to set `followsEarlyClose`.
+**Fix.** A version lists each ended day that is open. So an adoption closes the unlisted days that are still in their late windows, which its own versions then show to a second successor.
+Those days, and the earlier ones that the version lists as withheld or posted late, become `unforced_days`. The idle release forces neither their sales nor their corrections.
 
-**Test.** `gateway.TestIdleReleaseAfterATakeoverWithholdsASaleThatFollowsAnEarlyClose`, marked.
+**Considered,** not built:
+
+| Option | Why not |
+|---|---|
+| Only keep the closes | A replayed sale can be a correction, which has no mark, and a takeover after the window finds no close. |
+| Mark a replayed sale by its outbox's confirmation time | After the window, nothing shows whether the day had closed early. A store without lanes has no such time. |
+| Force no day before the adoption, or none without a reserved hour | A reserve in a day cell lists no hour, so an ordinary night takeover could withhold its day over a weekend. |
+| Send the early closes in the summary | It changes the protocol, and misses a predecessor of 0.5.0. |
+
+**Cost.** If the store goes idle after an adoption, a few late sales of an unforced day wait for the next trading day or a local settle, even if they arrived after the window. The day is listed under `withholding`.
+The successor does not know a downtime that has extended the window of a closed day. A sale that arrives in that extension, after the last version, is [forced like any sale after the window](remote-settle-of-an-idle-store.md#the-idle-release-stays).
+
+**Test.** `gateway.TestIdleReleaseAfterATakeoverWithholdsASaleThatFollowsAnEarlyClose` has eight schedules of takeovers. Each fails without the fix, and reconciles without the close.

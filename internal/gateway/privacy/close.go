@@ -115,12 +115,17 @@ func (r *run) bookRemainder(plan *dayPlan, posted carryover) bool {
 		plan.parts = append(others, r.newPart(getDayKey(plan.day), items))
 	case r.isForced && (len(plan.parts) > 0 || r.hasSales(plan.day)):
 		plan.forced = slices.DeleteFunc(slices.Concat(plan.forced, posted.listItems(), plan.remainder),
-			func(i item) bool { return i.entry.followsEarlyClose && !r.IsSettle })
+			func(i item) bool { return !r.IsSettle && r.mayFollowEarlyClose(i.entry) })
 	default:
 		return false
 	}
 	plan.remainder = nil
 	return true
+}
+
+func (r *run) mayFollowEarlyClose(e *entry) bool {
+	return e.followsEarlyClose ||
+		slices.ContainsFunc(r.UnforcedDays, func(days cell.DayRange) bool { return days.Contains(e.day) })
 }
 
 func (r *run) releaseSalesParts(plan *dayPlan) {

@@ -178,6 +178,12 @@ func (p postings) addEncoded(posted *wire.PostedLate) {
 // ListPostedRanges returns, ascending, each pair of successive posted days that an amount has moved between or across.
 func (b *Buffer) ListPostedRanges() []cell.DayRange { return b.postings.listRanges() }
 
+// ListPostedDays returns, ascending, the days that an amount has left or entered.
+func (b *Buffer) ListPostedDays() []cell.Day {
+	isUnposted := func(day cell.Day) bool { return b.postings[day]&postedDay == 0 }
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.postings)), isUnposted)
+}
+
 // ListJoinedDays returns, ascending, day and the days that postings connect with it.
 func (b *Buffer) ListJoinedDays(day cell.Day) []cell.Day {
 	if days := b.postings.listJoinedDays(day); len(days) > 0 {
