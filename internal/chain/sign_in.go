@@ -40,9 +40,9 @@ type UserRevocation struct {
 	Time time.Time `json:"time"`
 }
 
-// UnlistedSubjects is the User of a revocation that stands for the unknown subjects of the name that is revoked at the
-// same Time. No real revocation has a leading space.
-const UnlistedSubjects = " unlisted subjects"
+// ListedSubjects is the User of a revocation that states that the subjects of the name which is revoked at the same
+// Time are revoked too. The command of 0.5.0 writes neither. No real revocation has a leading space.
+const ListedSubjects = " listed subjects"
 
 // UserRevocationDigest is a UserRevocation without the name, for a header, which every gateway holds.
 type UserRevocationDigest struct {

@@ -25,8 +25,8 @@ func (o *Operator) RevokeUser(ctx context.Context, user string) error {
 	// Only the user data links a name with its subjects, and unlike a revocation it returns to a backup.
 	var reply struct{ Subjects []string }
 	listErr := o.callAny(ctx, http.MethodPost, subjectsPath, map[string]string{"user": user}, &reply)
-	if listErr != nil {
-		reply.Subjects = []string{chain.UnlistedSubjects}
+	if listErr == nil {
+		reply.Subjects = append(reply.Subjects, chain.ListedSubjects)
 	}
 	err := o.editCatalog(ctx, func(next *chain.Catalog) error {
 		if next.SignIn == nil {

@@ -35,9 +35,9 @@ func TestRevokingANameRevokesItsSubjects(t *testing.T) {
 		for _, revocation := range m.newest.RevokedUsers {
 			revoked = append(revoked, revocation.User)
 		}
-		expected := []string{"mia@example.com", "subject-1", "subject-2"}
+		expected := []string{"mia@example.com", "subject-1", "subject-2", chain.ListedSubjects}
 		if !canListSubjects {
-			expected = []string{"mia@example.com", chain.UnlistedSubjects}
+			expected = []string{"mia@example.com"}
 		}
 		if !slices.Equal(revoked, expected) {
 			t.Errorf("the revoked users are %q, expected %q; the output is %q", revoked, expected, m.output.String())

@@ -8,28 +8,29 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/signin"
 	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRevocationOfANameOutlastsTheUserData(t *testing.T) {
-	checkRevocationAcrossLoss(t, func(subjects []string) []string { return subjects })
+	p := checkRevocationAcrossLoss(t, func(subjects []string) []string { return append(subjects, chain.ListedSubjects) })
+	p.expectAccess("another subject's token after the loss", p.signToken(claims{"sub": "other"}), true)
 }
 
-// operator.RevokeUser writes such a revocation, and fails, if no aggregator lists the subjects.
-func TestRevocationWithoutSubjectsOutlastsTheUserData(t *testing.T) {
-	checkRevocationAcrossLoss(t, func([]string) []string { return []string{chain.UnlistedSubjects} })
-}
-
-// The command of 0.5.0 revokes only the name.
+// The command of 0.5.0 revokes only the name. So does operator.RevokeUser, which then fails, if no aggregator lists the
+// subjects.
 func TestRevocationByAnEarlierReleaseOutlastsTheUserData(t *testing.T) {
-	if knownbug.ExpectFailure(t, "a token without a name after the loss") {
-		return
-	}
-	checkRevocationAcrossLoss(t, func([]string) []string { return nil })
+	p := checkRevocationAcrossLoss(t, func([]string) []string { return nil })
+	laterTime := time.Now().Add(time.Minute).Unix()
+	p.expectAccess("a later token", p.signToken(claims{"sub": "other", "iat": laterTime}), true)
+	p.expectAccess("a token without iat", p.signToken(claims{"iat": nil}), false)
+
+	revised := *p.catalog
+	revised.RevokedUsers = []chain.UserRevocation{{User: "Mia@example.com", Time: time.Now().AddDate(0, 0, -8)}}
+	p.catalog = &revised
+	p.expectAccess("a token without iat, 8 days later", p.signToken(claims{"sub": "other", "iat": nil}), true)
 }
 
 // checkRevocationAcrossLoss revokes a name, and what selectRevoked returns for its subjects.
-func checkRevocationAcrossLoss(t *testing.T, selectRevoked func(subjects []string) []string) {
+func checkRevocationAcrossLoss(t *testing.T, selectRevoked func(subjects []string) []string) *mockProvider {
 	p := startMockProvider(t, "")
 	session, err := p.signIn(acceptCode)
 	p.requireNoError(err)
@@ -47,7 +48,8 @@ func checkRevocationAcrossLoss(t *testing.T, selectRevoked func(subjects []strin
 
 	emptyTable, err := userdata.Open(soleNode{catalog: p.catalog}, t.TempDir(), slog.Default())
 	p.requireNoError(err)
-	defer emptyTable.Close()
+	t.Cleanup(func() { emptyTable.Close() })
 	p.tokens.SignIn = signin.NewService("operator", "", emptyTable)
 	p.expectAccess("a token without a name after the loss", p.signToken(nil), false)
+	return p
 }

@@ -27,7 +27,7 @@ type Principal struct {
 	denial error
 	// revokedNames has the digest of each name that was revoked after the token of User was issued.
 	revokedNames []string
-	// unlistedNames has those of revokedNames that were revoked with chain.UnlistedSubjects.
+	// unlistedNames has those of revokedNames that were revoked without chain.ListedSubjects.
 	unlistedNames []string
 }
 

@@ -117,6 +117,7 @@ func (p *mockProvider) signToken(overrides claims) string {
 		"iat": time.Now().Add(-time.Minute).Unix(), "exp": time.Now().Add(time.Hour).Unix(),
 	}
 	maps.Copy(content, overrides)
+	maps.DeleteFunc(content, func(_ string, value any) bool { return value == nil })
 	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.RS256, Key: p.key}, nil)
 	p.requireNoError(err)
 	token, err := jwt.Signed(signer).Claims(content).Serialize()
@@ -171,7 +172,8 @@ func TestRevokedNameEndsEveryTokenOfItsSubject(t *testing.T) {
 			p.requireNoError(err)
 			p.expectAccess("her session", session.Token, true)
 			revised := *p.catalog
-			revised.RevokedUsers = []chain.UserRevocation{{User: name, Time: time.Now()}}
+			now := time.Now()
+			revised.RevokedUsers = []chain.UserRevocation{{User: name, Time: now}, {User: chain.ListedSubjects, Time: now}}
 			if hasOnlyDigest {
 				revised.RevokedUsers, revised.RevokedUserDigests = nil, revised.ListUserDigests()
 			}

@@ -71,14 +71,17 @@ func newUserPrincipal(index *tokenIndex, identity *signin.Identity) *Principal {
 		principal.denial = refusal.New(refusal.Forbidden, "user %q is in none of the groups of sign_in.groups", identity.Name)
 	}
 	revocations := slices.Concat(catalog.ListUserDigests(), catalog.RevokedUserDigests, index.revocations.Users)
-	unlistedDigest := digestNames(catalog, chain.UnlistedSubjects)[0]
+	listedDigest := digestNames(catalog, chain.ListedSubjects)[0]
 	for _, revoked := range revocations {
-		if revoked.Digest == unlistedDigest || identity.IssueTime.After(time.Unix(0, revoked.UnixNanoseconds)) {
+		revocationTime := time.Unix(0, revoked.UnixNanoseconds)
+		if revoked.Digest == listedDigest || identity.IssueTime.After(revocationTime) {
 			continue
 		}
 		principal.revokedNames = append(principal.revokedNames, revoked.Digest)
-		marker := chain.UserRevocationDigest{Digest: unlistedDigest, UnixNanoseconds: revoked.UnixNanoseconds}
-		if slices.Contains(revocations, marker) {
+		marker := chain.UserRevocationDigest{Digest: listedDigest, UnixNanoseconds: revoked.UnixNanoseconds}
+		// A token without iat precedes every revocation, so only its expiry can end the refusal of all users.
+		isPresumedLater := identity.IssueTime.IsZero() && identity.Expiry.Sub(revocationTime) > chain.MaxSessionLifetime
+		if !isPresumedLater && !slices.Contains(revocations, marker) {
 			principal.unlistedNames = append(principal.unlistedNames, revoked.Digest)
 		}
 	}
