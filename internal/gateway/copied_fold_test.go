@@ -249,9 +249,6 @@ func TestCopyWithLanesFoldsNoHourAgain(t *testing.T) {
 
 // 0.5.0 leaves no mark at its stop.
 func TestCopyWithoutAMarkFoldsNoHourAgain(t *testing.T) {
-	if knownbug.ExpectFailure(t, "is a second fold of its hour") {
-		return
-	}
 	s := newStoppedCopy(t)
 	delete(s.files, stoppedMarkName)
 	s.replaceDisk(s.files) // The original runs on.
@@ -263,19 +260,13 @@ func TestCopyWithoutAMarkFoldsNoHourAgain(t *testing.T) {
 }
 
 func TestCopyOfAnOfflineRestoredCopyFoldsNoHourAgain(t *testing.T) {
-	if knownbug.ExpectFailure(t, "is a second fold of its hour") {
-		return
-	}
 	s := newStoppedCopy(t)
 	s.replaceDisk(s.files) // The original runs on.
 	s.advanceTo(12*time.Hour + 10*time.Minute)
 	s.central = newTestStore(t).central
 	s.startOnFileCopy(s.files)
 	s.tradeOffline()
-	s.config.ManualTime = s.clock.now
-	s.useDisk(s.disk.CopyFiles())
-	s.disk.SetCreationTime(2) // That of the first copy is 1.
-	s.requireNoError(s.tryOpen())
+	s.startOnLaterCopy(2) // The creation time of the first copy is 1.
 	s.syncAfterClaims(0)
 	s.requireNoSecondFold(150)
 }

@@ -72,6 +72,9 @@ type coverageState struct {
 	CopiedDays daySet `json:"copied_days,omitempty"`
 	// MovedDays become CopiedDays if the next claim shows that the original of this moved directory may have run.
 	MovedDays daySet `json:"moved_days,omitempty"`
+	// IsMoveUnproven is set if MovedDays follow only from a missing mark, as at every upgrade from 0.5.0. An interrupted
+	// claim must not make that a gap, so only a central loss makes them CopiedDays.
+	IsMoveUnproven bool `json:"is_move_unproven,omitempty"`
 	// AwaitsQuarantine is set if the next claim must quarantine CopiedDays, unless an adoption precedes it.
 	AwaitsQuarantine bool `json:"awaits_quarantine,omitempty"`
 }

@@ -24,8 +24,10 @@ func (e *engine) recordRestart() {
 func (g *Gateway) AddRestartGap() error {
 	_, err := g.updateState(func(e *engine) error {
 		e.readRunTime()
-		e.treatMoveAsCopy()
 		backupTime := e.state.UnverifiedSince
+		if backupTime != 0 || !e.state.IsMoveUnproven { // A missing mark adds no gap to those of a restart.
+			e.treatMoveAsCopy()
+		}
 		if backupTime == 0 || e.builder.recordingSince == 0 {
 			return nil
 		}

@@ -2,7 +2,7 @@ package gateway
 
 // A copy of a running gateway's files has the bytes that a crash leaves, and lacks the sales since. Only the files'
 // creation times tell the two apart. A clean stop renames the mark. A stopped gateway's directory with new creation
-// times counts as moved, unless the aggregators show that its original may have run since.
+// times counts as moved, unless the aggregators show that its original may have run since. So does one with no mark.
 
 import (
 	"encoding/binary"
@@ -39,6 +39,15 @@ func (s *session) readRunningMark() error {
 		return nil
 	}
 	return err
+}
+
+// lacksMark reports whether the directory has neither mark, as after a clean stop of 0.5.0.
+func (s *session) lacksMark() bool {
+	if s.hasOwnMark || s.hasCopiedMark {
+		return false
+	}
+	_, err := s.isOwnMark(stoppedMarkName)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // isOwnMark reports whether the file name holds its own creation time. A damaged one may be a copy.
@@ -104,7 +113,8 @@ func (s *session) markStopped() {
 // addCopiedDays notes the days that the original of a copied directory may have changed. They become gaps only at the
 // next claim, since a later central version bounds them more closely.
 func (e *engine) addCopiedDays() {
-	if e.hasMovedMark {
+	if e.hasMovedMark || e.state.Epoch != 0 && e.lacksMark() {
+		e.state.IsMoveUnproven = !e.hasMovedMark && (e.state.IsMoveUnproven || len(e.state.MovedDays) == 0)
 		e.state.MovedDays.addAll(e.listSuspectDays(e.summary))
 		e.needsCheckpoint = true
 	}
@@ -116,7 +126,13 @@ func (e *engine) addCopiedDays() {
 	if !e.savedClock.IsZero() {
 		e.state.UnverifiedSince = minNonzero(e.state.UnverifiedSince, e.savedClock.Unix())
 	}
-	e.state.Unsent, e.needsCheckpoint = nil, true // The original has probably sent them.
+	e.needsCheckpoint = true
+	// The original has probably sent the unsent releases. But those of a copy that has yet to claim may be second folds,
+	// so the claim must undo them. That leaves the state of an earlier backup, whose replay is quarantined.
+	e.state.AwaitsQuarantine = e.state.AwaitsQuarantine || len(e.state.MovedDays) > 0
+	if !e.state.AwaitsQuarantine {
+		e.state.Unsent = nil
+	}
 	if !e.deferQuarantine() {
 		e.quarantineCopiedDays()
 	}
@@ -144,7 +160,7 @@ func (e *engine) quarantineAtClaim(epoch uint64) error {
 		e.treatMoveAsCopy()
 	}
 	awaitsQuarantine := e.state.AwaitsQuarantine
-	e.state.MovedDays, e.state.AwaitsQuarantine = nil, false
+	e.state.MovedDays, e.state.IsMoveUnproven, e.state.AwaitsQuarantine = nil, false, false
 	if !awaitsQuarantine {
 		return nil
 	}

@@ -115,7 +115,7 @@ func (e *engine) continueFromCentral(central *wire.Summary, absent absentDays) e
 	e.state.DroppedGaps.removeAll(e.listUnrecordedDays(central))
 	e.builder.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedGaps)
 	e.state.DroppedDays, e.state.DroppedGaps, e.state.CopiedDays = nil, nil, nil
-	e.state.MovedDays, e.state.AwaitsQuarantine = nil, false
+	e.state.MovedDays, e.state.IsMoveUnproven, e.state.AwaitsQuarantine = nil, false, false
 	e.noteDisputedStart(central)
 	suspectDays := e.listSuspectDays(central)
 	suspectDays.addAll(absent.lostDays)

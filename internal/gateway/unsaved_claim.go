@@ -60,5 +60,5 @@ func (e *engine) mayFollowOriginal(epoch uint64) bool {
 	if e.unsavedClaim.savedEpoch == lastEpoch {
 		lastEpoch = max(lastEpoch, e.unsavedClaim.grantedEpoch)
 	}
-	return len(e.state.MovedDays) > 0 && epoch > lastEpoch+1
+	return len(e.state.MovedDays) > 0 && !e.state.IsMoveUnproven && epoch > lastEpoch+1
 }

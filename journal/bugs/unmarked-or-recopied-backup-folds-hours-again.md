@@ -8,9 +8,15 @@
 
 **Cause 2.** The restored gateway releases hours offline, crashes, and is copied. `addCopiedDays` discards `Unsent`, although `MovedDays` shows that those releases await the claim.
 
-**Open. Proposed fixes,** not tried:
+**Fix 1.** A directory with an epoch and neither mark counts as moved. Every upgrade from 0.5.0 is such a directory, so only a central loss makes it a copy: a skipped epoch would make gaps of ordinary upgrades.
 
-1. Treat a directory with an epoch and neither mark as moved. Every upgrade from 0.5.0 is such a directory, so only a central loss should make it a copy: a skipped epoch would make gaps of ordinary upgrades.
-2. Keep `Unsent` and defer the quarantine while `MovedDays` or `AwaitsQuarantine` is set. The second original may have sent those releases, so their undo must be shown to disclose nothing.
+**Fix 2.** A copy keeps `Unsent`, and defers its quarantine, while `MovedDays` or `AwaitsQuarantine` is set. The second original may have sent those releases. If an aggregator has them, their later epoch causes an adoption.
+Otherwise the undo leaves the first backup and a replay in day totals, as any restore of an older backup does.
 
-**Tests.** `gateway.TestCopyWithoutAMarkFoldsNoHourAgain` and `gateway.TestCopyOfAnOfflineRestoredCopyFoldsNoHourAgain`, marked.
+**Failed attempt.** Making it a copy at every central loss failed `upgrade.TestReleasedDataOpensWhole` for 0.2.0 and 0.3.0, which leave no mark. Under its manual clock no time passes in the restart, so no original can have run. The rule now needs the restart that causes the gap.
+
+**Considered.** Quarantining at the second start, and undoing only if the claim shows a copy. A stricter privacy setting would meanwhile undo the releases without a quarantine.
+
+**Cost.** A central loss before an upgraded gateway's first claim takes the hours and categories of its unsent days, which were gaps already. So does a copy of a running gateway that has been offline since a move. The checkpoint gains `is_move_unproven`.
+
+**Tests.** `gateway.TestCopyWithoutAMarkFoldsNoHourAgain`, `gateway.TestCopyOfAnOfflineRestoredCopyFoldsNoHourAgain`, `gateway.TestNoOfflineStepOfARestoredBackupFoldsAnHourAgain` with 32 histories, and the control `gateway.TestUpgradeWithAnInterruptedClaimGetsTheCellsOfARestart`.

@@ -9,6 +9,7 @@ The start cannot tell which do. The claim can, nothing leaves before it, and the
 | Copy of a running gateway, with lanes | Adopts nothing | Undo, day totals and a gap |
 | Copy of a stopped gateway | Gets the next epoch, with no central loss | A move: nothing changes |
 | Copy of a stopped gateway | Skips an epoch, or finds a central loss | Undo, day totals and a gap |
+| [Without a mark](../bugs/unmarked-or-recopied-backup-folds-hours-again.md), as 0.5.0 stops it | Finds a central loss | The same |
 
 | Other option | Why not |
 |---|---|
