@@ -16,6 +16,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/gateway/enrolment"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/relay"
 	"github.com/storesum/storesum/internal/gateway/server"
@@ -168,6 +169,9 @@ func runRelay(ctx context.Context, options relayOptions) (err error) {
 		relay.DerivePeerToken(config.Outbox.Key))
 	config.Logger.Info("relay listening", "address", listener.Addr())
 	serve := func(ctx context.Context) error { return httpapi.Serve(ctx, listener, handler, config.Logger) }
+	renewer := enrolment.NewRenewer(storeBundle, follower.GetCatalog(), nil, config.Logger)
+	go renewer.Run(ctx, func() {})
+	go renewer.FollowCatalog(ctx, follower.GetCatalog)
 	return node.Run(ctx, append(sources, serve)...)
 }
 

@@ -1,13 +1,17 @@
 package bundle
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/vfs"
@@ -37,13 +41,14 @@ func (b *Bundle) IsRenewalDue(now time.Time, hosts []string) bool {
 		!current.CoversHosts(hosts)
 }
 
-// RenewCertificate replaces a store's CertificateFile with a new key and its certificate. Callers serialize calls.
+// RenewCertificate replaces a store's CertificateFile with a new key and its certificate. A gateway and a relay
+// may renew one bundle at the same time. Either certificate is valid.
 func (b *Bundle) RenewCertificate(sendRequest RequestSender) (err error) {
-	origin, originPath := b.certificate.getCurrent(), filepath.Join(b.directory, originFile)
+	origin := b.certificate.getCurrent()
 	if origin.Identity.IssuerID == "" {
-		err = vfs.ReplaceFile(originPath, origin.EncodePEM())
+		err = b.replaceCredential(originFile, origin.EncodePEM())
 	} else {
-		origin, err = pki.ReadCredential(originPath, b.roots)
+		origin, err = pki.ReadCredential(filepath.Join(b.directory, originFile), b.roots)
 	}
 	if err != nil {
 		return err
@@ -52,7 +57,18 @@ func (b *Bundle) RenewCertificate(sendRequest RequestSender) (err error) {
 	if err != nil {
 		return err
 	}
-	return vfs.ReplaceFile(filepath.Join(b.directory, CertificateFile), content)
+	return b.replaceCredential(CertificateFile, content)
+}
+
+// replaceCredential fails while another process runs it, since both would write one temporary file. The lock is on a
+// file that no node replaces, and not on the directory, which can be a locked data directory too.
+func (b *Bundle) replaceCredential(name string, content []byte) error {
+	lock := flock.New(filepath.Join(b.directory, AuthorityFile), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	if isLocked, err := lock.TryLock(); !isLocked {
+		return cmp.Or(err, fmt.Errorf("another process is renewing the certificate in %s", b.directory))
+	}
+	return vfs.ReplaceFile(filepath.Join(b.directory, name), content)
 }
 
 // requestCertificate returns the verified content of a CertificateFile for key, and the reply that it came in.

@@ -14,7 +14,6 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/chainfile"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
@@ -60,11 +59,7 @@ func TestWatchedFileNamesACategoryThatTheBundleLacks(t *testing.T) {
 }
 
 // Relay b has its own copy of the bundle, as on a machine without a gateway.
-// See journal/bugs/relay-without-a-gateway-is-not-renewed.md.
 func TestRelayWithoutAGatewayRenewsItsCertificate(t *testing.T) {
-	if knownbug.ExpectFailure(t, "the relay's certificate is not renewed") {
-		return
-	}
 	s, relayBundle := newLaneStore(t), filepath.Join(t.TempDir(), "bundle")
 	gatewayBundle, issuedAt := s.Gateways[0].BundleDirectory, time.Now().Add(10*pki.OneDay-pki.BundleValidity)
 	directory, err := bundle.OpenDirectory(s.BundleDirectory)
@@ -86,7 +81,7 @@ func TestRelayWithoutAGatewayRenewsItsCertificate(t *testing.T) {
 	s.requireSuccess(err)
 	s.pair.Machines[1].Relay.BundleDirectory = relayBundle
 	s.requireSuccess(s.pair.Start(s.ctx), waitForRenewal(s.ctx, gatewayBundle))
-	ctx, cancel := context.WithTimeout(s.ctx, 12*time.Second) // A standby polls its peer every 10 s.
+	ctx, cancel := context.WithTimeout(s.ctx, 12*time.Second)
 	defer cancel()
 	if err := waitForRenewal(ctx, relayBundle); err != nil {
 		t.Errorf("the relay's certificate is not renewed: %v", err)

@@ -21,8 +21,8 @@ const (
 	maxBackoff = 15 * time.Minute
 )
 
-// Renewer renews a store's certificate. Only an aggregator's message triggers it, so it ignores the store's own clock,
-// and does nothing while the store is offline.
+// Renewer renews a store's certificate. In an active gateway, only an aggregator's message triggers it, so it ignores
+// the store's own clock, and does nothing while the store is offline.
 type Renewer struct {
 	bundle           *bundle.Bundle
 	addressOverrides map[string]string

@@ -12,25 +12,33 @@ import (
 
 const (
 	peerPollInterval = 10 * time.Second
-	// expiryPollCount makes a standby check its certificate's expiry hourly.
+	// expiryPollCount makes a standby or a relay check its certificate's expiry at its start, and then hourly.
 	expiryPollCount = int(time.Hour / peerPollInterval)
 )
 
-// FollowPeer triggers the renewals of a standby, which hears from no aggregator, until ctx ends. It uses the catalog of
-// peer, which needs the admin token, and the machine's own clock.
+// FollowPeer is FollowCatalog for a standby. It uses the catalog of peer, which needs the admin token.
 func (r *Renewer) FollowPeer(ctx context.Context, peer *client.Gateway, isStandby func() bool) {
-	for pollCount := 1; ; pollCount++ {
+	r.FollowCatalog(ctx, func() *chain.Catalog {
+		if !isStandby() {
+			return nil
+		}
+		return fetchLatestCatalog(ctx, peer, r.catalog.Load())
+	})
+}
+
+// FollowCatalog triggers the renewals of a process that hears from no aggregator, by the machine's own clock, until ctx
+// ends. It skips a poll if getCatalog returns nil.
+func (r *Renewer) FollowCatalog(ctx context.Context, getCatalog func() *chain.Catalog) {
+	for pollCount := 0; ctx.Err() == nil; pollCount++ {
+		if catalog := getCatalog(); catalog != nil {
+			r.SetCatalog(catalog) // The same catalog repeats a failed renewal.
+			if pollCount%expiryPollCount == 0 {
+				r.ObserveCentralTime(time.Now())
+			}
+		}
 		select {
 		case <-ctx.Done():
-			return
 		case <-time.After(peerPollInterval):
-		}
-		if !isStandby() {
-			continue
-		}
-		r.SetCatalog(fetchLatestCatalog(ctx, peer, r.catalog.Load())) // The same catalog repeats a failed renewal.
-		if pollCount%expiryPollCount == 0 {
-			r.ObserveCentralTime(time.Now())
 		}
 	}
 }
