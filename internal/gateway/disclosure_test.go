@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/oracle"
 )
 
@@ -34,6 +35,17 @@ func TestQuietStoreRevealsNoTotalOfFewShoppers(t *testing.T) {
 		if !slices.Contains(before, c) {
 			t.Errorf("cell %+v has gained the late basket with an hour or a product", c)
 		}
+	}
+}
+
+// No store can pass both this test and the previous one.
+func TestIdleReleasePublishesNoLoneBasket(t *testing.T) {
+	if knownbug.ExpectFailure(t, "has published the late basket alone") {
+		return
+	}
+	s := newStoreWithLateBasket(t, oneDay+7*time.Hour)
+	if change := s.measureCentralChange(3 * oneDay); change != (oracle.Totals{}) {
+		t.Errorf("the idle release has published the late basket alone: the totals changed by %+v", change)
 	}
 }
 

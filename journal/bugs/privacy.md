@@ -44,7 +44,8 @@ An independent tester (a model) found it. They named the new category of one wit
 - **Considered.** Noise, or waiting for ten shoppers, breaks that equality. Holding ten shoppers back only defers it:
   they too must leave when the store is quiet, and the next late sale is alone. Adding stores together before anyone can
   read them hides nothing if the others are quiet.
-- **Test.** `gateway.TestQuietStoreRevealsNoTotalOfFewShoppers` is expected to fail.
+- **Two histories.** A store gets one late sale, and no other for a day. In one history it never trades again, and its totals must include that sale. In the other it trades a day later, and only waiting hides the sale. Its input is the same until it must decide, for any timeout.
+- **Tests.** `gateway.TestIdleReleasePublishesNoLoneBasket` is expected to fail. `gateway.TestQuietStoreRevealsNoTotalOfFewShoppers` requires, on the same input, that the totals reconcile.
 
 ## Idle release times a sale
 
