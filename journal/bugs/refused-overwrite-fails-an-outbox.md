@@ -6,3 +6,4 @@
 - **Considered, not built.** Keeping the line staged until there is space. A line whose `Append` has failed would then always count later, and an outbox without a peer could deliver no batch that ends with it. A restart drops the line, and delivers the rest.
 - **Test.** `outbox.TestRefusedOverwriteDoesNotFailTheOutbox`, expected to fail.
 - **Second reading.** A second developer (a model) found no proof here that a fix is impossible. A failed line can already count later, through a receiver, and a batch could end before the staged lines. But `ErrFull` from `Commit` tells its callers that the entries are durable, so keeping them staged needs another error in each of them, and in `CommitBefore`. That was not built, and no code was run.
+- **Failed attempt.** A third developer (a model) kept the line staged, with a new error from `Commit` and `CommitBefore`. The marked test passed. But the disk also refuses the undo of the failed commit, so the log takes no more commits until it is opened again. An earlier confirmed line was then not delivered, even after space was freed, whereas today's reopening delivers it. So the change only hid the failure that causes the restart, and was not kept. A fix needs a log that repeats its undo, and batches that end before the staged lines.
