@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestTakeoverKeepsARefundedVoidBesideManyNewRefunds(t *testing.T) {
@@ -24,6 +25,14 @@ func TestReplayWithoutVerdictsKeepsARefundedVoidBesideManyNewRefunds(t *testing.
 
 func TestReplayWithoutVerdictsAddsManySmallRefundsBesideARefundedVoid(t *testing.T) {
 	requireBookingBesideReturns(t, false, 40)
+}
+
+// Two of the late returns sum to the refunded voids, in cents and in units.
+func TestReplayWithoutVerdictsKeepsARefundedVoidBesideEqualRefunds(t *testing.T) {
+	if knownbug.ExpectFailure(t, `SalesCents:21807 .* after the takeover, expected .SalesCents:22411`) {
+		return
+	}
+	requireBookingBesideReturns(t, false, 296)
 }
 
 // requireBookingBesideReturns is requireBookingAfterReplay for 12 late sales, and 12 returns of minCents or more.

@@ -222,6 +222,18 @@ func TestReplayedVoidIsNoGapBesideAnOriginalThatWasDeleted(t *testing.T) {
 }
 
 func TestTakeoverAppliesNoVoidThatHadLackedItsDeletedSale(t *testing.T) {
+	checkVoidsOfDeletedSales(t, true)
+}
+
+func TestReplayWithoutVerdictsAppliesNoVoidOfADeletedSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the refunds by day are map\[1970-01-06:\[1200 1200\]\], expected map\[\]`) {
+		return
+	}
+	checkVoidsOfDeletedSales(t, false)
+}
+
+func checkVoidsOfDeletedSales(t *testing.T, hasVerdicts bool) {
+	t.Helper()
 	s := newLaneStoreWithWindow(t, 4)
 	s.tradeDays(0, 1)
 	s.reportUntil(2*oneDay+time.Hour, s.a, s.b) // It ends the log segment of day 1.
@@ -230,6 +242,9 @@ func TestTakeoverAppliesNoVoidThatHadLackedItsDeletedSale(t *testing.T) {
 	s.sendRefunds(oneDay+9*time.Hour, 5, true)
 	s.tradeDays(6, 7)
 	s.requireGaps("")
+	if !hasVerdicts {
+		s.discardDoubts()
+	}
 	s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
 }
 

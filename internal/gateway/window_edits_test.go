@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -160,7 +161,17 @@ func TestEditThatOnlyTheSuccessorReceivesMovesNoRefund(t *testing.T) {
 }
 
 // Neither the checkpoint nor the outboxes have an edit that 0.5.0 has applied.
-func TestWindowRaisedBeforeTheUpgradeMovesNoRefund(t *testing.T) {
+func TestWindowRaisedBeforeTheUpgradeMovesNoRefund(t *testing.T) { checkWindowRaisedBeforeUpgrade(t, 0) }
+
+func TestWindowRaisedBeforeTheUpgradeMovesNoRefundBesideNewSales(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the refunds by day are map\[1970-01-02:\[1200 0\]`) {
+		return
+	}
+	checkWindowRaisedBeforeUpgrade(t, 12)
+}
+
+func checkWindowRaisedBeforeUpgrade(t *testing.T, lateSaleCount int) {
+	t.Helper()
 	s := newLaneStoreWithWindow(t, 3)
 	s.tradeDays(0, 5)
 	s.sendRefunds(oneDay+9*time.Hour, 5, false)
@@ -168,6 +179,7 @@ func TestWindowRaisedBeforeTheUpgradeMovesNoRefund(t *testing.T) {
 	s.editWindow(6)
 	s.restartFromVersion8()
 	s.tradeDays(7, 7)
+	s.b.lines = append(s.b.lines, newSales("late", lateSaleCount, 4*oneDay+10*time.Hour)...)
 	s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
 	if !s.isFlagged(1) || !s.isFlagged(5) {
 		t.Errorf("the unverified days are %v, expected days 1 and 5 among them", s.GetStatus().Unverified)
