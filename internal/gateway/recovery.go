@@ -163,7 +163,6 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			WindowDays:   e.getWindowDaysOn(day),
 			WasCurrent:   e.state.Recovery.CurrentDays.contains(day),
 			LacksWindow:  e.state.Recovery.WholeDays.contains(day) && day <= e.state.Lanes.UnmarkedThrough,
-			Sales:        toSalesAmounts(received.Sales),
 			SaleCount:    received.countSales(),
 			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
 			IsFinal:      isFinal(day), IsDeleted: e.isPartlyDeleted(day),

@@ -161,17 +161,7 @@ func TestEditThatOnlyTheSuccessorReceivesMovesNoRefund(t *testing.T) {
 }
 
 // Neither the checkpoint nor the outboxes have an edit that 0.5.0 has applied.
-func TestWindowRaisedBeforeTheUpgradeMovesNoRefund(t *testing.T) { checkWindowRaisedBeforeUpgrade(t, 0) }
-
-func TestWindowRaisedBeforeTheUpgradeMovesNoRefundBesideNewSales(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds by day are map\[1970-01-02:\[1200 0\]`) {
-		return
-	}
-	checkWindowRaisedBeforeUpgrade(t, 12)
-}
-
-func checkWindowRaisedBeforeUpgrade(t *testing.T, lateSaleCount int) {
-	t.Helper()
+func newLaneStoreWithWindowRaisedBeforeUpgrade(t *testing.T) *laneStore {
 	s := newLaneStoreWithWindow(t, 3)
 	s.tradeDays(0, 5)
 	s.sendRefunds(oneDay+9*time.Hour, 5, false)
@@ -179,10 +169,33 @@ func checkWindowRaisedBeforeUpgrade(t *testing.T, lateSaleCount int) {
 	s.editWindow(6)
 	s.restartFromVersion8()
 	s.tradeDays(7, 7)
-	s.b.lines = append(s.b.lines, newSales("late", lateSaleCount, 4*oneDay+10*time.Hour)...)
-	s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
-	if !s.isFlagged(1) || !s.isFlagged(5) {
-		t.Errorf("the unverified days are %v, expected days 1 and 5 among them", s.GetStatus().Unverified)
+	return s
+}
+
+func TestWindowRaisedBeforeTheUpgradeMovesNoRefund(t *testing.T) {
+	for _, lateSaleCount := range []int{0, 12} {
+		s := newLaneStoreWithWindowRaisedBeforeUpgrade(t)
+		s.b.lines = append(s.b.lines, newSales("late", lateSaleCount, 4*oneDay+10*time.Hour)...)
+		s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
+		if !s.isFlagged(1) || !s.isFlagged(5) {
+			t.Errorf("the unverified days are %v, expected days 1 and 5 among them", s.GetStatus().Unverified)
+		}
+	}
+}
+
+func TestWindowRaisedBeforeTheUpgradeMovesNoRefundBesideNewRefunds(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is exact with refunds of 1200 cents`) {
+		return
+	}
+	s := newLaneStoreWithWindowRaisedBeforeUpgrade(t)
+	for index := range 12 {
+		saleID := fmt.Sprint("b", 5*oneDay+9*time.Hour, "-", index)
+		s.b.lines = append(s.b.lines, newReturn("new-"+saleID, saleID, 7*oneDay+10*time.Hour, 100))
+	}
+	s.takeOverAt(7*oneDay + 12*time.Hour)
+	s.tradeDays(8, 9)
+	if cents := s.sumCentralDay(1)[cell.RefundCents]; cents != 0 && !s.isFlagged(1) {
+		t.Errorf("day 1 is exact with refunds of %d cents, expected 0 or a flag", cents)
 	}
 }
 

@@ -28,8 +28,6 @@ type DayFacts struct {
 	LacksWindow bool
 	// HasAllVerdicts is set if the log books as a refund each void of the day that an earlier gateway has.
 	HasAllVerdicts bool
-	// Sales sums the log's sales, in the balance or not.
-	Sales Amounts
 	// SaleCount counts the log's sales, including the cancelled ones.
 	SaleCount int64
 	// IsFinal is set if the day's refunds can leave in this release.

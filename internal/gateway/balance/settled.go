@@ -24,7 +24,7 @@ func (r *reconciliation) compareSettledGroups() {
 		}
 		g.IsCompared, r.hasChanged = true, true
 		isRevisable := slices.ContainsFunc(g.Days, func(day cell.Day) bool { return !r.getFacts(day).IsSettled })
-		if isRevisable && r.hasMovedRefunds(g) || !isRevisable && !g.reproducesCells() {
+		if isRevisable && g.hasMovedRefunds() || !isRevisable && !g.reproducesCells() {
 			g.IsRefuted, g.UnprovenDays = true, slices.Clone(g.Days)
 			g.setFlag()
 		}
@@ -36,21 +36,11 @@ func (l *Ledger) AddReversal(saleDay cell.Day, cents int64) {
 	l.ensureGroup(saleDay).ReversedCents += max(cents, 0)
 }
 
-// hasMovedRefunds reports whether the log books refunds on another day than the cells of g, although it has no sale and
-// no void of a return that explains it. The lost gateway then had another window.
-func (r *reconciliation) hasMovedRefunds(g *group) bool {
+// hasMovedRefunds reports whether the log books refunds on another day than the cells of g, by more than the voids of
+// returns explain. A new sale can have moved them, but so can another window.
+func (g *group) hasMovedRefunds() bool {
 	excess := g.addRebookings(g.Excess)
-	if excess.Refunds.Cents+g.ReversedCents >= min(excess.Paid.Cents, 0) {
-		return false
-	}
-	getSales := func(day cell.Day) Amounts { return r.getFacts(day).Sales }
-	for day := g.Days[0] - r.windowDays; day <= g.getLastDay(); day++ {
-		if other := r.findGroup(day); other == nil && getSales(day).Footfall > 0 ||
-			other != nil && r.SumGain(day, getSales).Footfall > 0 {
-			return false
-		}
-	}
-	return true
+	return excess.Refunds.Cents+g.ReversedCents < min(excess.Paid.Cents, 0)
 }
 
 // addRebookings returns sum, which has the effects of the log, with the bookings of the balance.
