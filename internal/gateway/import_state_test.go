@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 func TestRebuildKeepsTheStateOfImports(t *testing.T) {
@@ -66,6 +69,41 @@ func TestImportedCurrencyIsVerifiedOnlyUnderTheSameChainCurrency(t *testing.T) {
 			t.Errorf("under the chain's currency %q, isFlagged is %t for $ and %t for JPY",
 				chainCurrency, s.isFlagged(1), s.isFlagged(2))
 		}
+	}
+}
+
+func TestLossOfBothCheckpointsKeepsTheCurrencyOfAnImport(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeDays(0, 2)
+	for index, currency := range []string{"$", "JPY"} {
+		_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{getTestDay(index + 1)}, Currencies: []string{currency}})
+		s.requireNoError(err)
+	}
+	s.syncCentral()
+	s.loseBothCheckpoints()
+	s.syncCentral()
+	s.advanceTo(4 * oneDay)
+	next := s.catalog.Clone()
+	next.Revision, next.Currency = next.Revision+1, "USD"
+	s.requireNoError(s.SetCatalog(next))
+	s.closeWithRecordedCounts(0, 3)
+	if s.isFlagged(1) || !s.isFlagged(2) {
+		t.Errorf("isFlagged is %t for $ and %t for JPY, expected only JPY", s.isFlagged(1), s.isFlagged(2))
+	}
+}
+
+func TestManyCurrenciesFitAProgressRecordAndKeepTheirDays(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeDays(0, 0)
+	mark := ImportMark{Dates: []cell.Day{getTestDay(0)}, Currencies: []string{strings.Repeat("A", txlog.MaxRecordBytes)}}
+	for index := range 5000 {
+		mark.Currencies = append(mark.Currencies, fmt.Sprint("currency-", index))
+	}
+	_, err := s.MarkUnverified(mark)
+	s.requireNoError(err)
+	s.loseBothCheckpoints()
+	if !s.engine.state.CurrencyDays[unloggedCurrency].contains(getTestDay(0)) {
+		t.Errorf("CurrencyDays is %v, expected day 0 under %q", s.engine.state.CurrencyDays, unloggedCurrency)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,22 +33,47 @@ type progress struct {
 
 // stateFacts repeats fields of checkpointState.
 type stateFacts struct {
-	LostRanges     []txlog.Range `json:"lost_ranges,omitempty"`
-	UnverifiedDays daySet        `json:"unverified_days,omitempty"`
+	LostRanges     []txlog.Range     `json:"lost_ranges,omitempty"`
+	UnverifiedDays daySet            `json:"unverified_days,omitempty"`
+	CurrencyDays   map[string]daySet `json:"currency_days,omitempty"`
 }
 
-// maxLoggedRangeCount keeps a progress record within the size of a log record.
-const maxLoggedRangeCount = 1024
+// These limits keep a progress record within the size of a log record.
+const (
+	maxLoggedRangeCount                                                         = 1024
+	maxLoggedCurrencyCount, maxLoggedCurrencyBytes, maxLoggedCurrencyRangeCount = 8, 80, 128
+)
+
+// unloggedCurrency stands for the currencies past those limits. It is no chain's currency.
+const unloggedCurrency = "other"
+
+// limitCurrencyDays returns a copy of currencyDays that is within the limits, and flags at least the same days.
+func limitCurrencyDays(currencyDays map[string]daySet) map[string]daySet {
+	limited := map[string]daySet{}
+	for index, currency := range slices.Sorted(maps.Keys(currencyDays)) {
+		days := slices.Clone(currencyDays[currency])
+		if index >= maxLoggedCurrencyCount || len(currency) > maxLoggedCurrencyBytes {
+			currency = unloggedCurrency
+		}
+		days.addAll(limited[currency])
+		days.coalesceRanges(maxLoggedCurrencyRangeCount)
+		limited[currency] = days
+	}
+	return limited
+}
 
 // encodeStateFacts returns nil if there are none.
 func (e *engine) encodeStateFacts() []byte {
 	lost := e.state.LostRanges
-	facts := stateFacts{lost[max(len(lost)-maxLoggedRangeCount, 0):], slices.Clone(e.state.UnverifiedDays)}
-	if len(facts.LostRanges)+len(facts.UnverifiedDays) == 0 {
+	facts := stateFacts{
+		lost[max(len(lost)-maxLoggedRangeCount, 0):], slices.Clone(e.state.UnverifiedDays),
+		limitCurrencyDays(e.state.CurrencyDays),
+	}
+	if len(facts.LostRanges)+len(facts.UnverifiedDays)+len(facts.CurrencyDays) == 0 {
 		return nil
 	}
 	facts.UnverifiedDays.coalesceRanges(maxLoggedRangeCount)
-	encoded, _ := json.Marshal(facts) // It has only integers and dates.
+	encoded, _ := json.Marshal(facts) // It has only integers, dates and strings.
 	return encoded
 }
 
@@ -156,4 +182,7 @@ func (e *engine) keepLoggedFacts() {
 		e.builder.addGaps([]*wire.Gap{gap})
 	}
 	e.state.UnverifiedDays.addAll(e.logged.UnverifiedDays)
+	for currency, days := range e.logged.CurrencyDays {
+		e.state.addCurrencyDays([]string{currency}, days)
+	}
 }
