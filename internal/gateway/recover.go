@@ -196,10 +196,11 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 	newlyLost = slices.DeleteFunc(slices.Clone(e.state.LostRanges), func(lost txlog.Range) bool {
 		return slices.ContainsFunc(known, func(r txlog.Range) bool { return r.Start <= lost.Start && lost.End <= r.End })
 	})
-	if len(newlyLost) > 0 && e.rejected.hasFile {
-		rejectedDays.removeAll(e.rejected.listDays())
-	}
 	if len(newlyLost) > 0 || !e.rejected.hasFile { // The entries behind these gaps are lost.
+		e.addDamagedRefunds(*rejectedDays)
+		if e.rejected.hasFile {
+			rejectedDays.removeAll(e.rejected.listDays())
+		}
 		e.rejected.addLostDays(*rejectedDays)
 	}
 	e.listRejectedDays()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // maxEvictedVoidCount bounds rejectedList.EvictedVoids. The earliest are kept, since history precedes the recording.
@@ -103,16 +104,48 @@ func (l *rejectedList) addLostDays(days daySet) {
 	l.addUnverifiedDays(days)
 }
 
-// addLostRefunds follows the loss of the entries behind the gaps of days, which lanes still prove. One of them can be a
-// refund of a sale of an earlier one, whose own control totals do not count it.
+// addLostRefunds follows the loss of the disk that had the entries behind the gaps of days. A day without lanes needs
+// nothing here: until it is proven, the days of its window are not.
 func (e *engine) addLostRefunds(days daySet) {
 	for day := range days.iterateDays {
-		saleDays := days.intersect(daySet{{First: day - cell.Day(e.getWindowDaysOn(day)) - 1, Last: day - 1}})
-		if refunds := e.rejected.EvictedRefunds[day]; e.hasLanes(day) && len(saleDays) > 0 {
-			refunds.Days.addAll(saleDays)
-			e.rejected.EvictedRefunds[day], e.rejected.needsSnapshot = refunds, true
+		if e.hasLanes(day) {
+			e.addPossibleRefund(day, days, false)
 		}
 	}
+	e.addClearedRefunds(days)
+}
+
+// addDamagedRefunds follows damage to the entries behind the gaps of days. No replay brings their voids back.
+func (e *engine) addDamagedRefunds(days daySet) {
+	for day := range days.iterateDays {
+		e.addPossibleRefund(day, days, true)
+	}
+	e.addClearedRefunds(days)
+}
+
+// addClearedRefunds stands for a lost rejectedList.ClearedRefundDays, which is within gapDays.
+func (e *engine) addClearedRefunds(gapDays daySet) {
+	clearedDays := slices.Clone(e.builder.gaps[wire.Gap_CLEARED])
+	for _, inherited := range e.state.Lanes.Inherited {
+		clearedDays.addAll(inherited.Cleared)
+	}
+	for day := range clearedDays.iterateDays {
+		e.addPossibleRefund(day, gapDays, true)
+	}
+}
+
+// addPossibleRefund makes the gapDays in the window before day wait for the control totals of day. A lost refund of day
+// can have its sale on one of them, whose own totals do not count it.
+func (e *engine) addPossibleRefund(day cell.Day, gapDays daySet, mayBeVoid bool) {
+	changedDays := gapDays.intersect(daySet{{First: day - cell.Day(e.getWindowDaysOn(day)) - 1, Last: day}})
+	if len(changedDays) == 0 || changedDays[0].First == day {
+		return
+	}
+	refunds := e.rejected.EvictedRefunds[day]
+	refunds.Days.addAll(changedDays)
+	refunds.HasVoid = refunds.HasVoid || mayBeVoid
+	e.rejected.addUnverifiedDays(daySet{{First: day, Last: day}})
+	e.rejected.EvictedRefunds[day], e.rejected.needsSnapshot = refunds, true
 }
 
 // forgetEvictedDays follows control totals that account for the evicted entries of days.
