@@ -164,6 +164,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		default:
 			report.Accepted++
 			e.noteUnstableVerdict(member, line.Time, nil, arrived)
+			e.noteChangedVerdict(member, saved, arrived)
 			e.discardOutdatedEvidence(member, saved.Day)
 			e.reportEvictedVoid(saved, reading.now)
 			if err := e.reportDeletedOriginal(line, nil, arrived); err != nil {
@@ -260,7 +261,8 @@ func (e *engine) ingestLine(
 	if added.Kind != link.KindSale {
 		added.OriginalID = originalID
 	}
-	if rejected := e.checkTime(added, line.Time, arrived); rejected != nil {
+	rejected := cmp.Or(e.checkTime(added, line.Time, arrived), e.checkRepeatedConflict(added, arrived))
+	if rejected != nil {
 		return nil, rejected
 	}
 	if imported, err := e.findDerivedCopy(added, &transaction); imported != nil || err != nil {

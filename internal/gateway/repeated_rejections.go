@@ -1,0 +1,65 @@
+package gateway
+
+// A lane can deliver a line again after the cause of its rejection has ended, and after it was entered under another
+// id. A cursor alone does not prove that this disk has had the line, so it never decides that a line is not saved.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/gateway/link"
+)
+
+// checkRepeatedConflict rejects added, whose id is free, if it was a conflict when its lane confirmed it. Retention has
+// since deleted the id's owner.
+func (e *engine) checkRepeatedConflict(added *link.Record, arrived *arrival) *Rejection {
+	if !arrived.isFromLane || added.SuffixBytes > 0 || added.Kind == link.KindVoid {
+		return nil
+	}
+	rejectedAt := e.rejected.findConflictRejectionTime(added.ID, added.Time)
+	isRepeated := arrived.isHistory || arrived.isCopy
+	if arrived.hasConfirmation() {
+		isRepeated = arrived.confirmation.Time <= rejectedAt+int64(clockTolerance/time.Second)
+	}
+	if rejectedAt == 0 || !isRepeated {
+		return nil
+	}
+	return newRejection(CodeConflict, "id %q belonged to another transaction when a lane first delivered this one; "+
+		"resolve it if it was entered under another id, and otherwise resubmit it", added.ID)
+}
+
+// findConflictRejectionTime returns when a conflict of id that may be dated unixTime was rejected, in Unix seconds,
+// or 0.
+func (l *rejectedList) findConflictRejectionTime(id string, unixTime int64) (rejectedAt int64) {
+	if len(l.RemovedConflicts)+len(l.Entries) == 0 {
+		return 0
+	}
+	idHash := link.HashID(id)
+	if removed := l.RemovedConflicts[idHash]; slices.Contains(removed.Times, unixTime) {
+		rejectedAt = removed.RejectedAt
+	}
+	if shared, found := l.ConflictRanges[uint16(idHash)]; found && shared.First <= unixTime && unixTime <= shared.Last {
+		rejectedAt = max(rejectedAt, shared.RejectedAt)
+	}
+	for _, sequence := range l.sequencesByID[id] {
+		if entry := l.getEntry(sequence); entry.isVoidableConflict() && entry.Transaction.Time.Unix() == unixTime {
+			return max(rejectedAt, entry.RejectedAt.Unix())
+		}
+	}
+	return rejectedAt
+}
+
+// isClaimedRepeat reports whether a relay repeats a line whose origin has claimed its delivery to this disk.
+func (e *engine) isClaimedRepeat(arrived *arrival) bool {
+	second := time.Unix(arrived.confirmation.Time, 0)
+	return arrived.mayBeRepeated() &&
+		e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
+}
+
+// noteChangedVerdict follows the saving of added. If this disk may have rejected it before, its day is unverified.
+// noteUnrepeatableRejection has marked each such day.
+func (e *engine) noteChangedVerdict(member *batch, added *link.Record, arrived *arrival) {
+	if e.isClaimedRepeat(arrived) && e.hasOutsideSource(added.Day) {
+		member.lane.doubts.Unacked.add(added.Day, added.Day)
+	}
+}

@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+const conflictSaleTime = 3*oneDay + 11*time.Hour
+
+// newStoreBeforeConflicts has a correction window of 4 days, and is at conflictSaleTime.
+func newStoreBeforeConflicts(t *testing.T) *laneStore {
+	s := newSyncedLaneStore(t)
+	s.setCorrectionWindow(4)
+	s.tradeAndSync(2, 3)
+	s.reportUntil(conflictSaleTime, s.a, s.b)
+	return s
+}
+
+func (s *laneStore) tradeAndSync(firstDay, lastDay time.Duration) {
+	s.t.Helper()
+	for day := firstDay; day <= lastDay; day++ {
+		saleTime := day*oneDay + 9*time.Hour
+		for _, o := range []*testOutbox{s.a, s.b} {
+			s.confirmInRelay(o, o, saleTime+time.Hour, newSales(o.laneID+saleTime.String(), 20, saleTime)...)
+		}
+		s.reportUntil(saleTime+90*time.Minute, s.a, s.b)
+		s.syncAsNewProcess()
+	}
+}
+
+// relayTransactions confirms transactions in o as a line of origin, and delivers o.
+func (s *laneStore) relayTransactions(
+	o, origin *testOutbox, sinceStart time.Duration, transactions ...simulate.Transaction,
+) LaneReport {
+	s.t.Helper()
+	s.confirmInRelay(o, origin, sinceStart, transactions...)
+	return s.sendThrough(o)
+}
+
+func TestRepeatedDeliverySavesNoConflictAfterTheDeletionOfItsOwner(t *testing.T) {
+	conflict := newSale(firstLaneSaleID, conflictSaleTime, 700)
+	for removalName, removeEntry := range map[string]func(*laneStore){
+		"listed":   func(*laneStore) {},
+		"resolved": func(s *laneStore) { s.resolveRejections(conflict.ID) },
+		"cleared":  func(s *laneStore) { s.clearDay(3) },
+	} {
+		for deliveryName, deliverAgain := range map[string]func(*laneStore){
+			"copy":          func(s *laneStore) { s.relayTransactions(s.b, s.a, conflictSaleTime, conflict) },
+			"unclaimed own": func(s *laneStore) { s.relayTransactions(s.b, s.b, conflictSaleTime, conflict) },
+			"restart":       func(s *laneStore) { s.a.id = "a2"; s.sendThrough(s.a) },
+		} {
+			t.Run(removalName+"/"+deliveryName, func(t *testing.T) {
+				s := newStoreBeforeConflicts(t)
+				s.relayTransactions(s.a, s.a, conflictSaleTime, conflict, newSale("again", conflictSaleTime, 700))
+				removeEntry(s)
+				s.tradeAndSync(4, 6)
+				s.requireDeleted(conflict.ID)
+				s.restart(s.disk.CopyAfterPowerLoss(nil))
+				expected := s.engine.state.Received[getTestDay(3)].TransactionCount
+				deliverAgain(s)
+				if count := s.engine.state.Received[getTestDay(3)].TransactionCount; count != expected {
+					t.Errorf("day 3 has %d transactions, expected %d", count, expected)
+				}
+				if removalName == "resolved" && deliveryName != "unclaimed own" {
+					s.requireGaps("")
+				}
+			})
+		}
+	}
+}
+
+func TestConflictThatIsConfirmedAgainAfterTheDeletionOfItsOwnerIsSaved(t *testing.T) {
+	s, conflict := newStoreBeforeConflicts(t), newSale(firstLaneSaleID, conflictSaleTime, 700)
+	s.relayTransactions(s.a, s.a, conflictSaleTime, conflict)
+	s.tradeAndSync(4, 6)
+	if report := s.relayTransactions(s.b, s.a, s.clock.now.Sub(testStart), conflict); report.Accepted != 1 {
+		t.Errorf("the report is %+v, expected accepted=1", report)
+	}
+}
+
+func TestRepeatedDeliveryThatSavesARejectedSaleFlagsItsDay(t *testing.T) {
+	s, sale := newStoreBeforeConflicts(t), newSale("rejected", conflictSaleTime, 700)
+	s.editStore(func(store *chain.Store) { store.Closed = new(getTestDay(2)) })
+	s.relayTransactions(s.a, s.a, conflictSaleTime, sale)
+	s.editStore(func(store *chain.Store) { store.Closed = nil })
+	s.relayTransactions(s.a, s.a, conflictSaleTime, newSale("again", conflictSaleTime, 700))
+	s.tradeAndSync(4, 4)
+	s.relayTransactions(s.b, s.a, conflictSaleTime, sale)
+	s.tradeAndSync(5, 5)
+	s.requireUnverifiedDays("3..3")
+}
+
+func TestCopyThatPrecedesItsOriginIsSavedDespiteAClaim(t *testing.T) {
+	s := newStoreBeforeConflicts(t)
+	report := s.relayTransactions(s.b, s.a, conflictSaleTime-time.Hour, newSale("slow-clock", conflictSaleTime-time.Hour, 700))
+	s.tradeAndSync(4, 4)
+	if report.Accepted != 1 || s.isFlagged(3) {
+		t.Errorf("the report is %+v with the gaps %q, expected accepted=1 and no flag", report, s.formatGaps())
+	}
+}
