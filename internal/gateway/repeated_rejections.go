@@ -49,17 +49,16 @@ func (l *rejectedList) findConflictRejectionTime(id string, unixTime int64) (rej
 	return rejectedAt
 }
 
-// isClaimedRepeat reports whether a relay repeats a line whose origin has claimed its delivery to this disk.
-func (e *engine) isClaimedRepeat(arrived *arrival) bool {
+// isConfirmationClaimed reports whether the cursor of the line's origin covers the second of its confirmation.
+func (e *engine) isConfirmationClaimed(arrived *arrival) bool {
 	second := time.Unix(arrived.confirmation.Time, 0)
-	return arrived.mayBeRepeated() &&
-		e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
+	return e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
 }
 
 // noteChangedVerdict follows the saving of added. If this disk may have rejected it before, its day is unverified.
 // noteUnrepeatableRejection has marked each such day.
 func (e *engine) noteChangedVerdict(member *batch, added *link.Record, arrived *arrival) {
-	if e.isClaimedRepeat(arrived) && e.hasOutsideSource(added.Day) {
+	if arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived) && e.hasOutsideSource(added.Day) {
 		member.lane.doubts.Unacked.add(added.Day, added.Day)
 	}
 }

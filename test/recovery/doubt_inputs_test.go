@@ -28,6 +28,8 @@ const (
 	inputClearing      action = "clearing"
 	inputLaneDeletion  action = "lane_deletion"
 	inputDirectPost    action = "direct_post"
+
+	inputReenteredConflict action = "reentered_conflict"
 )
 
 var doubtInputs = []action{
@@ -62,6 +64,8 @@ func (r *doubtRunner) addInput(m *machine, kinds ...action) {
 		r.addRejectedLine(m, kind == inputCorrectedLine)
 	case inputConflict, inputReusedID:
 		r.addReusedID(m, kind == inputConflict)
+	case inputReenteredConflict:
+		r.reenterConflict(m)
 	case inputImport, inputCutImport:
 		r.importSale(m, pastDay, kind == inputCutImport)
 	case inputRefusedImport:
@@ -146,6 +150,22 @@ func (r *doubtRunner) addReusedID(m *machine, isRecent bool) {
 			requireValue(m.gateway.Resubmit(gateway.ResubmitOptions{Sequences: []int64{entry.Sequence}, IDSuffix: "-b"}))
 		}
 	}
+}
+
+// reenterConflict sends a sale under the id of one that retention soon deletes, and again under its own id. Nobody
+// resolves the conflict.
+func (r *doubtRunner) reenterConflict(m *machine) {
+	ownerIndex := slices.IndexFunc(r.journal, func(t *transaction) bool {
+		return t.Type == pos.Sale && m.received[t] && r.now-window < t.Time && t.Time < r.now-window+oneDay
+	})
+	if ownerIndex < 0 {
+		return
+	}
+	sale := r.addSale(r.now)
+	conflict := buildLine(sale)
+	conflict.ID = r.journal[ownerIndex].getID()
+	r.confirmWithCopy(relayLine{Line: conflict, confirmedAt: r.now},
+		relayLine{Line: buildLine(sale), recorded: sale, confirmedAt: r.now})
 }
 
 // importSale imports a sale of day as the importer does. The file of a cut import lacks a second one.

@@ -31,6 +31,8 @@ type doubtRunner struct {
 	lackingDays, doubtedDays daySet
 	// isClean limits the history to corrected lines and one takeover, after which every day must be exact.
 	isClean bool
+	// inputKinds are the inputs of drawInputs.
+	inputKinds []action
 	// wrapsIDs makes the tills number their receipts by day, and repeat those ids after idPeriodDays.
 	wrapsIDs      bool
 	sentIDs       map[string]string
@@ -49,6 +51,15 @@ func TestRandomFailoversEndNoDoubtWithoutEvidence(t *testing.T) {
 	})
 }
 
+func TestRandomDelayedCopiesCountNoConflictTwice(t *testing.T) {
+	runSeeds(t, listSeeds(*failoverSeedCount/4), func(seed uint64) (map[string]int, error) {
+		r := newDoubtRunner(4*seed+2, nil) // Its ids do not wrap.
+		// After a loss, a flagged day can have both lines, which the oracle does not allow.
+		r.faultRate, r.inputKinds = 0, []action{inputReenteredConflict}
+		return r.counters, r.runHistory()
+	}, func(t *testing.T, seed uint64, err error) { t.Errorf("seed %d: %v", seed, err) })
+}
+
 func TestTakeoverAfterAnImportIntoAnOldDayKeepsItsFlag(t *testing.T) {
 	for _, seed := range []uint64{4426, 4727} {
 		if err := newDoubtRunner(seed, nil).runHistory(); err != nil {
@@ -63,8 +74,9 @@ func newDoubtRunner(seed uint64, trace io.Writer) *doubtRunner {
 	r.wrapsIDs, r.sentIDs = seed%2 == 1, map[string]string{}
 	r.losesOutboxes, r.pushLossRate, r.isPrivacyExempt, r.maxReceiptCount = false, 0, true, min(r.maxReceiptCount, 24)
 	r.faultRate = min(r.faultRate, 0.1) // Frequent losses would leave no day exact.
+	r.inputKinds = doubtInputs
 	if r.isClean {
-		r.faultRate = 0
+		r.faultRate, r.inputKinds = 0, []action{inputCorrectedLine}
 	}
 	for _, o := range r.outboxes {
 		r.relays = append(r.relays, relay{laneID: o.laneID})
@@ -133,13 +145,9 @@ func (r *doubtRunner) getSentID(key string) string {
 }
 
 func (r *doubtRunner) drawInputs(rate float64) {
-	kinds := doubtInputs
-	if r.isClean {
-		kinds = []action{inputCorrectedLine}
-	}
 	for _, m := range r.machines {
 		if m.gateway != nil && r.now >= m.resumeTime && r.drawEvent(rate) {
-			r.addInput(m, kinds...)
+			r.addInput(m, r.inputKinds...)
 		}
 	}
 }
