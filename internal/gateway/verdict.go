@@ -215,7 +215,7 @@ func (e *engine) isRawDataDeleted(day cell.Day, unixTime int64) bool {
 }
 
 // isObsolete reports whether line, of a replay or a copy, counts as a duplicate because it is too old to be looked up.
-// In a day that lacks a lane it may be new, so there it is rejected instead.
+// One that may be new to a deleted day is rejected instead.
 func (e *engine) isObsolete(member *batch, line *pos.Line, arrived *arrival) bool {
 	switch {
 	case !member.isReplay && !arrived.isCopy:
@@ -227,15 +227,14 @@ func (e *engine) isObsolete(member *batch, line *pos.Line, arrived *arrival) boo
 	}
 	day := e.getDay(line.Time.Unix())
 	return day < e.state.Lanes.ReplayStart || member.isReplay &&
-		e.isRawDataDeleted(day, line.Time.Unix()) && !e.builder.gaps[wire.Gap_MISSING_LANE].contains(day)
+		e.isRawDataDeleted(day, line.Time.Unix()) && !e.mayLackDeletedLine(member, line, arrived)
 }
 
 // wasDelivered reports whether this disk has had the line of arrived from the relay that confirmed it. A relay
 // can get its own lines back from a damaged peer, and sends those like new ones.
 func (e *engine) wasDelivered(rejected *Rejection, arrived *arrival) bool {
-	second := time.Unix(arrived.confirmation.Time, 0)
 	return !rejected.lacksOriginal && (arrived.mayBeRepeated() || arrived.isFromRelay && rejected.isOfDeletedDay) &&
-		e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
+		e.isConfirmationClaimed(arrived)
 }
 
 // wasJudged reports whether the writer of the adopted version had the rejection of entry.
