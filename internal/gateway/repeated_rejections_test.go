@@ -94,8 +94,9 @@ func TestRepeatedDeliveryThatSavesARejectedSaleFlagsItsDay(t *testing.T) {
 }
 
 func TestCopyThatPrecedesItsOriginIsSavedDespiteAClaim(t *testing.T) {
+	const claimedTime = conflictSaleTime - time.Hour
 	s := newStoreBeforeConflicts(t)
-	report := s.relayTransactions(s.b, s.a, conflictSaleTime-time.Hour, newSale("slow-clock", conflictSaleTime-time.Hour, 700))
+	report := s.relayTransactions(s.b, s.a, claimedTime, newSale("slow-clock", claimedTime, 700))
 	s.tradeAndSync(4, 4)
 	if report.Accepted != 1 || s.isFlagged(3) {
 		t.Errorf("the report is %+v with the gaps %q, expected accepted=1 and no flag", report, s.formatGaps())

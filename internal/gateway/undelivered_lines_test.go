@@ -19,8 +19,9 @@ func newStoreWithEarlyLane(t *testing.T, firstDay int) (*laneStore, *testOutbox)
 	return s, &testOutbox{laneID: "c", id: "c1"}
 }
 
-func (s *laneStore) requireRejectionGap(offset int, expected bool) {
+func (s *laneStore) requireEarlyDayGap(expected bool) {
 	s.t.Helper()
+	const offset = int(earlySaleTime / oneDay)
 	if s.engine.state.Deleted[getTestDay(offset)].TransactionCount == 0 {
 		s.t.Fatalf("day %d has no deleted transaction", offset)
 	}
@@ -42,7 +43,7 @@ func TestFirstDeliveryOfADeletedDayIsAGap(t *testing.T) {
 				s.tradeAndSync(3, 9)
 				s.sendThrough(early)
 				s.restart(s.disk.CopyAfterPowerLoss(nil))
-				s.requireRejectionGap(2, true)
+				s.requireEarlyDayGap(true)
 			})
 		}
 	}
@@ -54,7 +55,7 @@ func TestFirstDeliveryOfADeletedDayIsAGapAfterATakeover(t *testing.T) {
 	s.takeOverAt(3*oneDay + 7*time.Hour)
 	s.tradeAndSync(3, 12)
 	s.sendThrough(early)
-	s.requireRejectionGap(2, true)
+	s.requireEarlyDayGap(true)
 }
 
 func TestLateSaleOfACoveredAndDeletedDayIsAGapInAReplay(t *testing.T) {
@@ -74,7 +75,7 @@ func TestLateSaleOfACoveredAndDeletedDayIsAGapInAReplay(t *testing.T) {
 		}
 		s.b.id = "b2"
 		s.sendThrough(s.b)
-		s.requireRejectionGap(2, true)
+		s.requireEarlyDayGap(true)
 	}
 }
 
@@ -94,6 +95,6 @@ func TestReplayOfAnEarlyLanesDeletedDayIsNoGap(t *testing.T) {
 		if report := s.sendThrough(sender); report.Duplicates != len(sender.lines) {
 			t.Errorf("the report with isCopy=%t is %+v, expected duplicates=%d", isCopy, report, len(sender.lines))
 		}
-		s.requireRejectionGap(2, false)
+		s.requireEarlyDayGap(false)
 	}
 }
