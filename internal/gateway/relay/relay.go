@@ -70,6 +70,7 @@ type Relay struct {
 	manualTime atomic.Pointer[time.Time]
 	source     atomic.Pointer[sourceStatus]
 	flushDay   func(context.Context, cell.Day) error
+	stopTime   time.Time
 }
 
 // Open opens the relay's outbox.
@@ -101,6 +102,7 @@ func Open(config Config) (r *Relay, err error) {
 
 func (r *Relay) prepareDelivery(openedAt time.Time) (err error) {
 	lastDowntime := readDowntime(r.outbox, r.outbox.GetTime())
+	r.stopTime = lastDowntime.Start
 	r.outages, err = newOutageTracker(r.outbox, r.config.Peer != nil, lastDowntime)
 	if err != nil {
 		return err

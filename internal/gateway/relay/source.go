@@ -31,6 +31,9 @@ func (r *Relay) IsClockChecked() bool {
 	return isChecked
 }
 
+// GetStopTime returns the last uptime that an earlier process has saved, or the zero time.
+func (r *Relay) GetStopTime() time.Time { return r.stopTime }
+
 // SaveLines returns once lines and the staged annotations are on this disk. No till waits for it, so it does not wait
 // for the peer.
 func (r *Relay) SaveLines(lines [][]byte) error {

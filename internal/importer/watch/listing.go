@@ -23,10 +23,12 @@ func (w *Watcher) applyListing(current listing) {
 			predecessors[file.Status.Name] = file
 		}
 	}
+	var added []*watchedFile
 	for id, listed := range current.files {
 		isNameInUse[listed.Name] = isNameInUse[listed.Name] || listed.isPresent
 		if w.files[id] == nil {
 			w.addFile(id, listed, predecessors[listed.Name])
+			added = append(added, w.files[id])
 		}
 		file := w.files[id]
 		hasOtherNames = hasOtherNames || file.Status.Name != listed.Name ||
@@ -56,10 +58,9 @@ func (w *Watcher) applyListing(current listing) {
 		w.applyStatus(file, current.files)
 		w.indexPending(file)
 	}
-	for name := range w.legacyAnnotations {
-		w.obsoleteAnnotations[name] = true
+	if len(w.legacyAnnotations) > 0 {
+		w.adoptLegacyFiles(current, added)
 	}
-	clear(w.legacyAnnotations)
 	hasOtherNames = hasOtherNames || w.hadOtherNames
 	w.hadOtherNames = hasOtherNames && current.IsTimeUnknown
 	w.checkUnobservedTime(current.unobservedTime, hasOtherNames)
@@ -137,9 +138,6 @@ func (w *Watcher) applyStatus(file *watchedFile, listedFiles map[fileID]listedFi
 	}
 	file.Unread, file.isDeferred = file.Unread.include(w.previousListingTime, w.state.StoreTime), true
 	file.IsFinished, file.isChanged = file.IsFinished && hasContent(file.Status), file.isChanged || hasMoved
-	if previous.Name == "" && len(w.legacyAnnotations) > 0 && listed.overwritten == nil {
-		w.adoptLegacyProgress(file)
-	}
 	for _, status := range listed.overwritten {
 		// A POSLog file without a transaction has only tags, which its first transaction can overwrite.
 		if isRead := wasRead && hasContent(status); !isRead || file.Position.End > 0 || !file.Unreadable.isEmpty() {

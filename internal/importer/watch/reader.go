@@ -172,6 +172,8 @@ func (w *Watcher) readJournal(
 		})
 		if info, statError := handle.Stat(); statError == nil && info.Size() < size {
 			return fs.ErrNotExist // It has been truncated since the listing.
+		} else if file.LegacySize > 0 {
+			return cmp.Or(file.checkLegacyPrefix(handle), err)
 		}
 		return err
 	})
@@ -186,7 +188,7 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 		if !w.state.IsTimeUnknown {
 			file.Unread = file.Unread.include(w.sink.GetTime()) // It can follow the listing.
 		}
-		w.loseContent(file, file.readStatus, true)
+		w.loseContent(file, file.readStatus, file.LegacySize == 0)
 		state = readState{JournalState: importer.JournalGrowing}
 		journal, err = w.readJournal(ctx, file, state)
 	}
@@ -225,7 +227,7 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readSta
 	switch {
 	case file.hasMore:
 	case file.LegacySize > 0:
-		file.LegacySize, file.hasMore = 0, true
+		file.LegacySize, file.LegacyHash, file.hasMore = 0, 0, true
 	default:
 		file.Unread = period{}
 		if file.InitialEnd < 0 && err == nil {

@@ -6,23 +6,16 @@ package watch
 import (
 	"encoding/json"
 	"fmt"
-	"io"
-	"os"
 	"reflect"
 	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/importer"
 )
 
 const (
 	directoryAnnotation, recordPrefix = "watch:1:directory", "watch:1:file:"
-	// Release 0.5.0 marked the saved part of each file in annotations that start with legacyPrefix.
-	legacyPrefix = "file:"
 	// saveInterval bounds the writes for a file that only grows. Fingerprints recognize what a restart reads again.
 	saveInterval = time.Minute
 )
@@ -96,7 +89,9 @@ type fileRecord struct {
 	ListedAt  time.Time `json:"listed_at"`
 	WrittenAt time.Time `json:"written_at"`
 	// LegacySize is the number of bytes whose whole receipts release 0.5.0 has saved, until they are fingerprinted.
-	LegacySize int64 `json:"legacy_size,omitzero"`
+	// LegacyHash is that of those bytes.
+	LegacySize int64  `json:"legacy_size,omitzero"`
+	LegacyHash uint64 `json:"legacy_hash,omitzero"`
 	// InitialEnd follows the text that the file had before the lane's outbox was created, or is -1 until that is read.
 	// InitialHash is that of this text.
 	InitialEnd  int64  `json:"initial_end,omitzero"`
@@ -227,27 +222,4 @@ func (w *Watcher) saveState(isFinal bool) error {
 		return nil
 	}
 	return w.sink.SaveLines(nil)
-}
-
-// adoptLegacyProgress sets the part of a new file that release 0.5.0 has saved.
-func (w *Watcher) adoptLegacyProgress(file *watchedFile) {
-	status := file.Status
-	version := xxh3.HashString(fmt.Sprintln(status.Name, status.Size, status.ModifiedAt))
-	if w.legacyAnnotations[fmt.Sprintf("%s%016x", legacyPrefix, version)] != nil {
-		file.LegacySize, file.IsFinished = status.Size, true
-		return
-	}
-	progress := encoding.NewDecoder(w.legacyAnnotations[fmt.Sprint(legacyPrefix, "progress:", file.id.Inode)])
-	size, expectedHash := int64(progress.ReadUvarint()), progress.ReadUvarint()
-	if progress.Err() != nil {
-		return
-	}
-	_ = w.withHandle(file, func(handle *os.File) error { // The read of the file reports an error.
-		hash := xxh3.NewSeed(w.mappingHash)
-		count, err := io.Copy(hash, io.NewSectionReader(handle, 0, size))
-		if count == size && hash.Sum64() == expectedHash {
-			file.LegacySize = size
-		}
-		return err
-	})
 }

@@ -37,6 +37,8 @@ type Sink interface {
 	// IsClockChecked reports whether a gateway has confirmed that time. Until then it can be wrong by years, so
 	// receipts are saved, but no gap is dated by it.
 	IsClockChecked() bool
+	// GetStopTime returns the store's time at which the relay last ran before this process, or the zero time.
+	GetStopTime() time.Time
 	// SaveLines returns once lines and the staged annotations are durable.
 	SaveLines(lines [][]byte) error
 	// SetSourceStatus limits the lane's claims to through, and retracts those of pending. problem may be nil.
@@ -89,6 +91,8 @@ type Watcher struct {
 	formerContents                []formerContent
 	legacyAnnotations             map[string][]byte
 	obsoleteAnnotations           map[string]bool
+	// legacyLossTime ends the last loss for legacyAnnotations that no file has matched.
+	legacyLossTime time.Time
 	// missingFoundAt is when a listing last lacked a journal of state.Missing.
 	missingFoundAt time.Time
 	// hadOtherNames is set if a listing of an unknown time has had other names. A later one shows the downtime.
