@@ -15,9 +15,10 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// ErrMarkNotCopied refuses history until a successor of this gateway would know that the lanes lack it.
-var ErrMarkNotCopied = refusal.New(refusal.Unavailable, "history of a day with lanes is saved only once an aggregator "+
-	"or the lanes' outboxes know of it, and none has confirmed that yet; nothing was saved; send the batch again")
+// ErrMarkNotCopied refuses history or a resubmission until a successor would know that the lanes lack it.
+var ErrMarkNotCopied = refusal.New(refusal.Unavailable, "history or a resubmission of a day with lanes is saved only "+
+	"once an aggregator or the lanes' outboxes know of it, and none has confirmed that yet; nothing was saved; "+
+	"send the request again")
 
 // listOutsideDays returns the days with a source outside the lanes.
 func (e *engine) listOutsideDays() daySet {
@@ -54,20 +55,26 @@ func (g *Gateway) prepareHistory(own *batch) error {
 		return nil
 	}
 	isCopied := true
-	_, err := g.updateState(func(e *engine) error {
-		days, err := e.findNewLaneDays(own.lines)
-		if err != nil || len(days) == 0 {
-			return err
-		}
-		e.markOutsideLanes(days)
-		own.announcedDays = e.announceHistory(days)
-		isCopied = e.isMarkCopied(days) && e.isAnnouncementCopied(own.announcedDays)
-		return e.refreshCaveats()
+	_, err := g.updateState(func(e *engine) (err error) {
+		own.announcedDays, isCopied, err = e.markNewLines(own.lines)
+		return err
 	})
 	if err == nil && !isCopied {
 		return ErrMarkNotCopied
 	}
 	return err
+}
+
+// markNewLines marks and announces the days with lanes on which lines have a new transaction. They may be saved only if
+// isCopied is set.
+func (e *engine) markNewLines(lines []pos.Line) (announcedDays daySet, isCopied bool, _ error) {
+	days, err := e.findNewLaneDays(lines)
+	if err != nil || len(days) == 0 {
+		return nil, true, err
+	}
+	e.markOutsideLanes(days)
+	announcedDays = e.announceHistory(days)
+	return announcedDays, e.isMarkCopied(days) && e.isAnnouncementCopied(announcedDays), e.refreshCaveats()
 }
 
 // findNewLaneDays returns the days with lanes on which lines have a transaction that is not recorded.
@@ -98,23 +105,12 @@ func (e *engine) isMarkCopied(days daySet) bool {
 		e.areDoubtsCopied(func(saved doubts) bool { return len(days.subtract(saved.Outside)) == 0 })
 }
 
-// markResubmitted marks the days of the lines of resubmitted that are now recorded. A replay rejects those again.
-func (e *engine) markResubmitted(resubmitted *batch) error {
-	isRejected := map[int]bool{}
-	for _, rejected := range resubmitted.report.Rejected {
-		isRejected[rejected.Line] = true
-	}
-	var days daySet
-	for index := range resubmitted.lines {
-		if line := &resubmitted.lines[index]; !isRejected[line.Number] {
-			days.add(e.getDay(line.Time.Unix()), e.getDay(line.Time.Unix()))
-		}
-	}
-	if len(e.store.Lanes) == 0 || len(days.subtract(e.listOutsideDays())) == 0 {
-		return nil
-	}
-	e.markOutsideLanes(days)
-	return e.refreshCaveats()
+// markResubmitted is markNewLines for the lines of resubmitted that are within the window. A replay rejects them again.
+func (e *engine) markResubmitted(resubmitted *batch) (isCopied bool, err error) {
+	arrived := e.newArrival(resubmitted, e.clock.readTime())
+	isMisdated := func(line pos.Line) bool { return arrived.checkWindow(line.Time) != nil }
+	_, isCopied, err = e.markNewLines(slices.DeleteFunc(slices.Clone(resubmitted.lines), isMisdated))
+	return isCopied, err
 }
 
 // findUnexpectedDays returns the unmarked days with lanes on which member has a line that no expected lane replays.

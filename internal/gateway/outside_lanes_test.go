@@ -96,8 +96,7 @@ func TestLanesDoNotVerifyAnImport(t *testing.T) {
 func TestResubmissionIsASourceOutsideTheLanes(t *testing.T) {
 	s := newSyncedLaneStore(t)
 	s.sendThrough(s.a, newSale(s.b.lines[0].ID, oneDay+10*time.Hour, 700))
-	_, err := s.Resubmit(ResubmitOptions{IDSuffix: "-again"})
-	s.requireNoError(err)
+	s.resubmitAfterCopy(ResubmitOptions{IDSuffix: "-again"})
 	if days := s.engine.listOutsideDays(); !slices.Equal(days, daySet{{First: getTestDay(1), Last: getTestDay(1)}}) {
 		t.Errorf("the days with an outside source are %v, expected day 1", days)
 	}

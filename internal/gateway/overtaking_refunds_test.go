@@ -48,8 +48,7 @@ func TestVoidOfADistantOwnerNeedsAResubmission(t *testing.T) {
 	s.sendThrough(s.b, s.a.lines[1]) // A copy of the old owner is no later one.
 	s.requireRecordedNet(400)
 	s.requireGaps("rejected_transactions 0..0, rejected_transactions 40..40")
-	_, err := s.Resubmit(ResubmitOptions{})
-	s.requireNoError(err)
+	s.resubmitAfterCopy(ResubmitOptions{})
 	s.requireRecordedNet(900)
 }
 

@@ -271,20 +271,25 @@ type ResubmitOptions struct {
 }
 
 // Resubmit records rejected transactions again. Those that are saved leave the rejected list. In the report, a
-// rejection's line is its entry's sequence.
+// rejection's line is its entry's sequence. It returns ErrMarkNotCopied until the mark of their days would outlast
+// this disk.
 func (g *Gateway) Resubmit(options ResubmitOptions) (IngestReport, error) {
-	resubmitted := &batch{}
+	resubmitted, isCopied := &batch{}, true
 	_, err := g.updateState(func(e *engine) error {
 		selected, err := e.selectRejected(options)
 		if err != nil {
 			return err
 		}
 		resubmitted = selected
-		if err := e.ingestBatches([]*batch{resubmitted}); err != nil {
+		isCopied, err = e.markResubmitted(resubmitted)
+		if err != nil || !isCopied {
 			return err
 		}
-		return e.markResubmitted(resubmitted)
+		return e.ingestBatches([]*batch{resubmitted})
 	})
+	if err == nil && !isCopied {
+		err = ErrMarkNotCopied
+	}
 	return resubmitted.report, err
 }
 

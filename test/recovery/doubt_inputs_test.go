@@ -106,7 +106,8 @@ func (r *doubtRunner) addRejectedLine(m *machine, isCorrected bool) {
 	}
 }
 
-// postDirectly posts a sale without a lane. After the refusal, its till sends it to a relay, or drops it.
+// postDirectly posts a sale without a lane. After the refusal, its till sends it to a relay, or drops it. The
+// operator resubmits some of those.
 func (r *doubtRunner) postDirectly(m *machine) {
 	sale := r.addSale(r.now)
 	line := buildLine(sale)
@@ -114,9 +115,13 @@ func (r *doubtRunner) postDirectly(m *machine) {
 	if _, err := m.gateway.Ingest([]pos.Line{line}, false); refusal.GetCode(err) != refusal.Conflict {
 		panic(fmt.Sprintf("a direct post returns %v, expected a conflict", err))
 	}
-	if r.drawEvent(0.5) {
+	entries := requireValue(m.gateway.ListRejected())
+	switch {
+	case r.drawEvent(0.5):
 		r.confirmWithCopy(relayLine{Line: buildLine(sale), recorded: sale, confirmedAt: r.now})
-	} else {
+	case len(r.journal)%2 == 0 && r.resubmitEntry(m, entries[len(entries)-1].Sequence):
+		m.received[sale] = true
+	default:
 		r.lackingDays |= newDaySet(getDay(r.now), getDay(r.now))
 	}
 }
@@ -147,7 +152,31 @@ func (r *doubtRunner) addReusedID(m *machine, isRecent bool) {
 	r.relays[0].deliverBatch(m, r.now, unlimitedLineCount)
 	for _, entry := range requireValue(m.gateway.ListRejected()) {
 		if entry.ID == first.Key && entry.Code == gateway.CodeConflict && r.drawEvent(0.5) {
-			requireValue(m.gateway.Resubmit(gateway.ResubmitOptions{Sequences: []int64{entry.Sequence}, IDSuffix: "-b"}))
+			r.resubmitEntry(m, entry.Sequence)
+		}
+	}
+}
+
+// resubmitEntry reports whether the entry is saved. Like the server, it tries again after the lanes' next batches.
+func (r *doubtRunner) resubmitEntry(m *machine, sequence int64) bool {
+	options := gateway.ResubmitOptions{Sequences: []int64{sequence}, IDSuffix: "-b"}
+	report, err := m.gateway.Resubmit(options)
+	if errors.Is(err, gateway.ErrMarkNotCopied) {
+		r.deliverConnectedLanes(m)
+		r.deliverConnectedLanes(m)
+		report, err = m.gateway.Resubmit(options)
+	}
+	if !errors.Is(err, gateway.ErrMarkNotCopied) {
+		requireNoError(err)
+	}
+	r.counters["resubmitted_lines"] += report.Accepted
+	return report.Accepted == 1
+}
+
+func (r *doubtRunner) deliverConnectedLanes(m *machine) {
+	for index := range r.relays {
+		if r.isConnected(index) {
+			r.relays[index].deliverBatch(m, r.now, unlimitedLineCount)
 		}
 	}
 }
@@ -171,11 +200,7 @@ func (r *doubtRunner) reenterConflict(m *machine) {
 // importSale imports a sale of day as the importer does. The file of a cut import lacks a second one.
 func (r *doubtRunner) importSale(m *machine, day int, isCut bool) {
 	requireValue(m.gateway.MarkUnverified(gateway.ImportMark{Dates: []cell.Day{toDate(day)}}))
-	for index := range r.relays {
-		if r.isConnected(index) {
-			r.relays[index].deliverBatch(m, r.now, unlimitedLineCount)
-		}
-	}
+	r.deliverConnectedLanes(m)
 	sale := r.addSale(time.Duration(day)*oneDay + time.Hour)
 	if isCut {
 		r.addUnsentSale(day)

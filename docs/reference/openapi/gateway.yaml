@@ -427,7 +427,7 @@ paths:
   /v1/rejected/resubmit:
     post:
       summary: Record rejected transactions again
-      description: In the reply, a rejection's line is its entry's sequence. Its id and message are empty for a remote caller.
+      description: In the reply, a rejection's line is its entry's sequence. Its id and message are empty for a remote caller. A day with lanes gets 503 until an aggregator or the outboxes have its mark.
       requestBody:
         content:
           application/json:

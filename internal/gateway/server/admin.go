@@ -256,7 +256,11 @@ func (s *server) postResubmit(writer http.ResponseWriter, request *http.Request)
 	if err := decodeOptionalJSON(writer, request, &options); err != nil {
 		return nil, err
 	}
-	report, err := s.Gateway.Resubmit(options)
+	var report gateway.IngestReport
+	err := retryUntilCopied(request.Context(), func() (err error) {
+		report, err = s.Gateway.Resubmit(options)
+		return err
+	})
 	if !s.isLocal(request) {
 		for index, rejection := range report.Rejected {
 			report.Rejected[index] = gateway.Rejection{Line: rejection.Line, Code: rejection.Code}
