@@ -195,6 +195,9 @@ func (e *engine) reportDeletedOriginal(line *pos.Line, verdict *Rejection, arriv
 	if !arrived.isFromLane || line.Type == pos.Sale || line.OriginalID == "" {
 		return nil
 	}
+	if verdict != nil && arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived) {
+		return nil // A waiting void is listed again, but this disk has judged it when its origin delivered it.
+	}
 	confirmedAt := arrived.windowEnd // The lane has confirmed a line without a confirmation after this.
 	if arrived.hasConfirmation() {
 		confirmedAt = arrived.getVerdictClock().getEarliest()
