@@ -69,8 +69,8 @@ func (e *engine) markDowntimes() {
 }
 
 // markDifferingRefunds follows totals that have other refunds or voids than the gateway. An import follows its own
-// refunds, a lane that is only late delivers them, and the ledger and the rejected list flag those that they lack. The
-// sign of a difference must not matter, since a remote caller could search for a withheld refund with it.
+// refunds, a lane that is only late delivers them, and the ledger flags those that it lacks. A rejection need not be
+// the whole difference. Its sign must not matter, since a remote caller could search for a withheld refund with it.
 func (e *engine) markDifferingRefunds() {
 	waitingVoidCounts, gaps := e.countWaitingVoids(), &e.builder.gaps
 	var downtimeDays, differingDays daySet
@@ -91,7 +91,7 @@ func (e *engine) markDifferingRefunds() {
 		case downtimeDays.contains(day) || !e.hasLanes(day) && e.state.UnverifiedDays.contains(day):
 			e.markMissingRefunds(daySet{{First: day, Last: day}})
 		case e.state.UnmatchedRefundDays.contains(day) && e.state.Recovery.IsProven(day) &&
-			!gaps[wire.Gap_MISSING_LANE].contains(day) && !gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(day):
+			!gaps[wire.Gap_MISSING_LANE].contains(day):
 			e.addRevisableDays(day) // Only these totals show a loss, so their agreement ends the flags.
 		}
 	}

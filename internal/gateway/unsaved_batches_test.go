@@ -96,6 +96,26 @@ func TestTotalsThatShowAMissingRefundFlagTheDayOfItsSaleUntilTheyAgree(t *testin
 	s.requireUnverifiedDays("")
 }
 
+func TestRejectionHidesNoMissingRefundOfItsDay(t *testing.T) {
+	for name, rejected := range map[string]simulate.Transaction{
+		"sale": newSale("second-0", 37*time.Hour, 50), "return": newReturn("negative", "second-0", 37*time.Hour, -50),
+	} {
+		s := newVerifiedStore(t)
+		s.send(newSales("second", 20, 35*time.Hour)...)
+		s.sendForCodes(false, rejected)
+		s.advanceTo(3 * oneDay)
+		_, err := s.CloseDay(getTestDay(1), ControlTotals{RefundCents: new(int64(100))}, localCaller)
+		s.requireNoError(err)
+		s.settle()
+		if !s.isFlagged(0) {
+			t.Errorf("day 0 is exact with a rejected %s on day 1, whose totals show a missing refund", name)
+		}
+		s.send(newReturn("return", "first-0", 36*time.Hour, 100))
+		s.settle()
+		s.requireUnverifiedDays("")
+	}
+}
+
 // The input is that of an ordinary restart.
 func TestRefundThatADowntimeDropsFlagsItsSaleWithoutTotals(t *testing.T) {
 	if knownbug.ExpectFailure(t, `day 0 is exact without the refund of its sale`) {

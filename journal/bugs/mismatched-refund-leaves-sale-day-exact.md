@@ -3,8 +3,8 @@
 - **Found by** an independent tester (a model), on real processes.
 - **Symptom.** A returns desk could not reach a running gateway, and dropped 12 returns. The totals made their day a gap, and the day of their sales stayed exact.
 - **Cause.** [Differing refunds](dropped-refund-leaves-sale-day-exact.md) flagged earlier days only if their day had a downtime or was unverified.
-- **Fix.** Totals whose refunds have differed since they were sent flag the days that a refund can revise, until the mismatch ends. A day with a missing lane, a rejection or an unfinished replay is left to those rules.
+- **Fix.** Totals whose refunds have differed since they were sent flag the days that a refund can revise, until the mismatch ends. A day with a missing lane or an unfinished replay is left to those rules.
 - **Failed attempt.** Flagging for any differing refunds failed 5 of the recovery model's 100 seeds: a refund that arrives after the close outdates the totals, and shows no loss. The sign of the difference would tell, but would let a remote caller search for a withheld refund.
 - **Cost.** Mistyped refunds flag two correction windows until they are corrected, also after a clearing. With lanes, those days then need totals after a takeover.
-- **What remains.** A dropped refund on a day that also has a rejection flags no other day.
+- **Follow-up.** A day with a rejection was exempt at first, which was [wrong](rejection-hides-a-missing-refund.md).
 - **Test.** `gateway.TestTotalsThatShowAMissingRefundFlagTheDayOfItsSaleUntilTheyAgree`
