@@ -102,3 +102,62 @@ func TestCopyThatPrecedesItsOriginIsSavedDespiteAClaim(t *testing.T) {
 		t.Errorf("the report is %+v with the gaps %q, expected accepted=1 and no flag", report, s.formatGaps())
 	}
 }
+
+// runAfterResolvedVoid requires that deliverAgain, before or after the arrival of the void's original, adds it to no
+// exact day.
+func runAfterResolvedVoid(t *testing.T, deliverAgain func(s *laneStore)) {
+	for _, isOriginalFirst := range []bool{false, true} {
+		s := newStoreBeforeConflicts(t)
+		s.relayTransactions(s.a, s.a, conflictSaleTime, newVoid("void", "late", conflictSaleTime))
+		s.resolveRejections("void")
+		s.tradeAndSync(4, 4)
+		if !isOriginalFirst {
+			deliverAgain(s)
+		}
+		s.relayTransactions(s.b, s.b, 4*oneDay+10*time.Hour, newSale("late", conflictSaleTime-time.Hour, 700))
+		if isOriginalFirst {
+			deliverAgain(s)
+		}
+		s.tradeAndSync(5, 6)
+		if s.engine.state.Received[getTestDay(3)].TransactionCount != 41 && !s.isFlagged(3) {
+			t.Errorf("day 3 is exact with a resolved void; isOriginalFirst=%t", isOriginalFirst)
+		}
+	}
+}
+
+func TestRepeatedDeliveryAppliesNoResolvedVoid(t *testing.T) {
+	runAfterResolvedVoid(t, func(s *laneStore) {
+		s.a.id = "a2"
+		s.sendThrough(s.a)
+	})
+}
+
+func TestTakeoverAppliesNoResolvedVoidUnflagged(t *testing.T) {
+	runAfterResolvedVoid(t, func(s *laneStore) { s.takeOverAt(4*oneDay + 12*time.Hour) })
+}
+
+func TestResolvedVoidIsAppliedOnPurposeAndIsNoGapWithoutItsOriginal(t *testing.T) {
+	void := newVoid("void", "late", conflictSaleTime)
+	for _, isResubmitted := range []bool{false, true} {
+		s := newStoreBeforeConflicts(t)
+		s.relayTransactions(s.a, s.a, conflictSaleTime, void)
+		s.resolveRejections(void.ID)
+		s.tradeAndSync(4, 4)
+		s.takeOverAt(4*oneDay + 12*time.Hour)
+		s.tradeAndSync(5, 6)
+		s.requireGaps("")
+		if !isResubmitted {
+			s.relayTransactions(s.a, s.a, 6*oneDay+10*time.Hour, void)
+		}
+		s.relayTransactions(s.b, s.b, 6*oneDay+10*time.Hour, newSale("late", conflictSaleTime-time.Hour, 700))
+		if isResubmitted {
+			_, _ = s.Resubmit(ResubmitOptions{}) // It marks the day, and waits for a copy of the mark.
+			s.syncAsNewProcess()
+			_, err := s.Resubmit(ResubmitOptions{})
+			s.requireNoError(err)
+		}
+		if count := s.engine.state.Received[getTestDay(3)].TransactionCount; count != 42 {
+			t.Errorf("day 3 has %d transactions with isResubmitted=%t, expected 42", count, isResubmitted)
+		}
+	}
+}

@@ -11,6 +11,9 @@ import (
 	"github.com/storesum/storesum/internal/gateway/link"
 )
 
+// resolvedVoidCode stands in a key for the code of a void that waited for its original.
+const resolvedVoidCode = "waiting"
+
 // getResolvedKey identifies the line with id that is dated unixTime, and is rejected with code.
 func (s *session) getResolvedKey(code, id string, unixTime int64) verdictKey {
 	return s.newVerdictKey("resolved "+code, id, unixTime)
@@ -28,9 +31,13 @@ func (s *session) getWithdrawalKey(id string, day cell.Day) verdictKey {
 	return s.newVerdictKey("withdrawn", id, start.Unix())
 }
 
-// noteResolvedLine precedes an operator's resolution of entry. Only a rejection that a replay may not repeat has marked
-// its day. A verdict that would also match a saved owner of the id is left out.
+// noteResolvedLine precedes an operator's resolution of entry. Apart from a waiting void, it notes only a rejection
+// that a replay may not repeat, which has marked its day, and whose verdict matches no saved owner of the id.
 func (e *engine) noteResolvedLine(entry *RejectedEntry) error {
+	if entry.isWaitingVoid() && len(e.store.Lanes) > 0 {
+		key := e.getResolvedKey(resolvedVoidCode, entry.ID, entry.Transaction.Time.Unix())
+		e.needsCheckpoint = e.state.Lanes.Verdicts.ResolvedLines.addKeys(key) || e.needsCheckpoint
+	}
 	if entry.ID == "" || entry.isAnyVoid() || entry.Code == CodeReported || entry.Code == CodeNoLane {
 		return nil
 	}
@@ -60,6 +67,16 @@ func (e *engine) checkResolvedLine(added *link.Record, arrived *arrival) *Reject
 		return nil
 	}
 	id, code := e.trimReuseSuffix(added), CodeInvalid
+	mayBeRepeated := arrived.isFromLane && (arrived.isHistory || arrived.isCopy || !e.state.Recovery.IsProven(added.Day))
+	if added.Kind == link.KindVoid && resolved.contains(e.getResolvedKey(resolvedVoidCode, id, added.Time)) {
+		switch isRetry := arrived.mayReuseID && !arrived.isResubmitted; {
+		case arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived): // wasDelivered makes it a duplicate.
+			return newRejection(code, "void %q was rejected before, and an operator has resolved it", id)
+		case !mayBeRepeated && !isRetry:
+			e.needsCheckpoint = resolved.addKeys(e.getWithdrawalKey(id, added.Day)) || e.needsCheckpoint
+		}
+		return nil
+	}
 	if resolved.contains(e.getResolvedKey(CodeConflict, id, added.Time)) {
 		code = CodeConflict
 	} else if !resolved.contains(e.getResolvedKey(code, id, added.Time)) &&
@@ -67,11 +84,24 @@ func (e *engine) checkResolvedLine(added *link.Record, arrived *arrival) *Reject
 		return nil
 	}
 	withdrawal := e.getWithdrawalKey(id, added.Day)
-	mayBeRepeated := arrived.isFromLane && (arrived.isHistory || arrived.isCopy || !e.state.Recovery.IsProven(added.Day))
 	if mayBeRepeated && added.Kind != link.KindVoid && !resolved.contains(withdrawal) {
 		return newRejection(code, "id %q of %s was rejected before, and an operator has resolved it; "+
 			"resolve it again, or resubmit it if it was not entered under another id", id, added.Day)
 	}
 	e.needsCheckpoint = resolved.addKeys(withdrawal) || e.needsCheckpoint
 	return nil
+}
+
+// checkResolvedVoid rejects void, which would take effect on original, if an operator has resolved it while it waited.
+// Until it has an original it only waits again, so a takeover makes no gap of it.
+func (e *engine) checkResolvedVoid(void, original *link.Record) error {
+	resolved, id := e.state.Lanes.Verdicts.ResolvedLines, e.trimReuseSuffix(void)
+	if len(resolved) == 0 || !resolved.contains(e.getResolvedKey(resolvedVoidCode, id, void.Time)) ||
+		resolved.contains(e.getWithdrawalKey(id, void.Day)) {
+		return nil
+	}
+	rejected := newRejection(CodeConflict, "void %q was rejected before its original arrived, and an operator has "+
+		"resolved it; resolve it again, or resubmit it to apply it", id)
+	rejected.originalDay = original.Day
+	return rejected
 }

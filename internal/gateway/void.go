@@ -38,7 +38,7 @@ func (e *engine) checkVoid(added *link.Record) error {
 		return err
 	case original != nil && !link.PrecedesOriginal(added, original):
 		added.Lines = nil
-		return e.checkDeletedVoidedSale(original)
+		return cmp.Or(e.checkResolvedVoid(added, original), e.checkDeletedVoidedSale(original))
 	case hasAmount && !mayBeImported && added.SumLines().Cents > 0:
 		return nil
 	case original != nil:
