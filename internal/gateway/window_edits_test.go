@@ -183,6 +183,19 @@ func TestWindowRaisedBeforeTheUpgradeMovesNoRefund(t *testing.T) {
 	}
 }
 
+func TestWindowLoweredBeforeTheUpgradeFlagsTheMovedRefundsAndTheOpenDay(t *testing.T) {
+	s := newLaneStoreWithWindow(t, 8)
+	s.tradeDays(0, 7)
+	s.sendRefunds(refundedSaleTime, 7, false)
+	s.tradeDays(8, 9)
+	s.editWindow(3)
+	s.restartFromVersion8()
+	s.requireSameRefundsAfterTakeover(s.config.Catalog, 9)
+	if !s.isFlagged(2) || !s.isFlagged(7) || !s.isFlagged(9) || s.isFlagged(10) {
+		t.Errorf("the unverified days are %v, expected days 2, 7 and 9, and no later one", s.GetStatus().Unverified)
+	}
+}
+
 func TestWindowRaisedBeforeTheUpgradeMovesNoRefundBesideNewRefunds(t *testing.T) {
 	if knownbug.ExpectFailure(t, `day 1 is exact with refunds of 1200 cents`) {
 		return

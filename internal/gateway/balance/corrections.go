@@ -24,7 +24,9 @@ type DayFacts struct {
 	IsSettled bool
 	// WasCurrent is set if the adopted version had every lane's lines of the day so far, and no doubt about it.
 	WasCurrent bool
-	// LacksWindow is set if that version had the day whole, and no gateway has noted the window of its refunds.
+	// WasWhole is set if that version had also closed the day, with nothing withheld.
+	WasWhole bool
+	// LacksWindow is set if no gateway has noted the window of some refunds of the day.
 	LacksWindow bool
 	// HasAllVerdicts is set if the log books as a refund each void of the day that an earlier gateway has.
 	HasAllVerdicts bool

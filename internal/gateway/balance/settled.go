@@ -16,8 +16,9 @@ import (
 func (r *reconciliation) compareSettledGroups() {
 	isExempt := func(day cell.Day) bool {
 		facts := r.getFacts(day)
-		return !facts.IsSettled && !facts.LacksWindow || facts.HasTotals
+		return !facts.IsSettled && (!facts.WasWhole || !facts.LacksWindow) || facts.HasTotals
 	}
+	hasOtherWindow := false
 	for _, g := range r.Groups {
 		if g.IsCompared || slices.ContainsFunc(g.Days, isExempt) || !r.isKnown(g) {
 			continue
@@ -25,10 +26,25 @@ func (r *reconciliation) compareSettledGroups() {
 		g.IsCompared, r.hasChanged = true, true
 		isRevisable := slices.ContainsFunc(g.Days, func(day cell.Day) bool { return !r.getFacts(day).IsSettled })
 		if isRevisable && g.hasMovedRefunds() || !isRevisable && !g.reproducesCells() {
-			g.IsRefuted, g.UnprovenDays = true, slices.Clone(g.Days)
-			g.setFlag()
+			g.refuteLog()
+			hasOtherWindow = hasOtherWindow || g.hasMovedRefunds()
 		}
 	}
+	// The cells of a day that was not whole cannot show that its refunds had that other window too.
+	isUncompared := func(day cell.Day) bool {
+		facts := r.getFacts(day)
+		return facts.LacksWindow && facts.WasCurrent && !facts.WasWhole && !facts.HasTotals
+	}
+	for _, g := range r.Groups {
+		if hasOtherWindow && slices.ContainsFunc(g.Days, isUncompared) {
+			g.refuteLog()
+		}
+	}
+}
+
+func (g *group) refuteLog() {
+	g.IsRefuted, g.UnprovenDays = true, slices.Clone(g.Days)
+	g.setFlag()
 }
 
 // AddReversal follows AddEffect for the void of a return of cents, which was linked to a sale of saleDay.
