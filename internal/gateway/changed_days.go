@@ -33,12 +33,17 @@ func (e *engine) findChangedDays(refund unappliedRefund) (days daySet, isRetaine
 	return days, true, err
 }
 
-// listRevisableDays returns the days with transactions, before day, that an unknown refund of day can change. A
-// void can follow a return by one correction window, and that return its sale by another.
-func (e *engine) listRevisableDays(day cell.Day) (days daySet) {
+// getFirstRevisedDay returns the first day that an unknown refund of day can change. A void can follow a return by one
+// correction window, and that return its sale by another.
+func (e *engine) getFirstRevisedDay(day cell.Day) cell.Day {
 	dayStart, _ := e.store.Calendar.GetDayBounds(day)
 	windowStart, _ := e.store.Calendar.GetDayBounds(e.getFirstDoubtfulDay(dayStart.Unix()))
-	for saleDay := e.getFirstDoubtfulDay(windowStart.Unix()); saleDay < day; saleDay++ {
+	return e.getFirstDoubtfulDay(windowStart.Unix())
+}
+
+// listRevisableDays returns the days with transactions, before day, that an unknown refund of day can change.
+func (e *engine) listRevisableDays(day cell.Day) (days daySet) {
+	for saleDay := e.getFirstRevisedDay(day); saleDay < day; saleDay++ {
 		if e.state.Activity[saleDay] != nil {
 			days.add(saleDay, saleDay)
 		}

@@ -80,9 +80,7 @@ func (e *engine) markDifferingRefunds() {
 		}
 	}
 	for day := range gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].iterateDays {
-		differences := e.compareControlTotals(day, waitingVoidCounts[day])
-		count, hasOtherCount := differences["transaction_count"]
-		if differences["refund_cents"] == 0 && (!hasOtherCount || count == differences["footfall"]) {
+		if cents, count := e.compareRefunds(day, waitingVoidCounts[day]); cents == 0 && count == 0 {
 			continue
 		}
 		differingDays.add(day, day)
@@ -92,37 +90,25 @@ func (e *engine) markDifferingRefunds() {
 			e.markMissingRefunds(daySet{{First: day, Last: day}})
 		case e.state.UnmatchedRefundDays.contains(day) && e.state.Recovery.IsProven(day) &&
 			!gaps[wire.Gap_MISSING_LANE].contains(day):
-			e.addRevisableDays(day) // Only these totals show a loss, so their agreement ends the flags.
+			e.addRevisedDays(day, e.listRevisableDays(day)) // Only these totals show a loss, so no mark outlasts them.
 		}
 	}
-	if matchedDays := e.state.UnmatchedRefundDays.subtract(differingDays); len(matchedDays) > 0 {
-		e.state.UnmatchedRefundDays, e.needsCheckpoint = e.state.UnmatchedRefundDays.subtract(matchedDays), true
+	for day := range e.state.UnmatchedRefundDays.subtract(differingDays).iterateDays {
+		e.endMatchedRefunds(day)
 	}
 }
 
-// markMissingRefunds flags the days that a missing refund of each of days can revise, until that day is verified.
+// markMissingRefunds flags the days that a missing refund of each of days can revise, until that day is verified. Their
+// own control totals do not count it. They are all that it can, since the mark must not show the day of one basket.
 func (e *engine) markMissingRefunds(days daySet) {
 	for day := range days.subtract(e.state.VerifiedDays).iterateDays {
-		e.addRevisableDays(day)
+		e.addRevisedDays(day, e.listRevisableDays(day))
+		e.addUnexpectedDays(e.state.RevisedDays[day])
 		if len(e.state.RevisedDays[day]) > 0 && !e.state.UnverifiedDays.contains(day) {
 			e.state.UnverifiedDays.add(day, day)
 			e.needsCheckpoint = true
 		}
 	}
-}
-
-// addRevisableDays extends state.RevisedDays by the days that a missing refund of day can revise. Their own control
-// totals do not count it. They are all that it can, since the mark must not show the day of one basket.
-func (e *engine) addRevisableDays(day cell.Day) {
-	revised := e.listRevisableDays(day)
-	revised.addAll(e.state.RevisedDays[day])
-	if slices.Equal(revised, e.state.RevisedDays[day]) {
-		return
-	} else if e.state.RevisedDays == nil {
-		e.state.RevisedDays = map[cell.Day]daySet{}
-	}
-	e.state.RevisedDays[day], e.needsCheckpoint = revised, true
-	e.addUnexpectedDays(revised)
 }
 
 // addUnexpectedDays keeps the lanes from proving days, also to a successor. It returns those that have lanes.

@@ -311,6 +311,7 @@ func (e *engine) clearGaps(days cell.DayRange) (cleared daySet) {
 	gaps[wire.Gap_CLEARED_SILENCE].removeAll(gaps[wire.Gap_CLEARED])
 	e.state.ExplainedDays.addAll(cleared)
 	e.state.LostMismatchDays.removeAll(cleared)
+	e.markClearedRevisions(cleared)
 	e.state.Lanes.Edits.MissingDays.removeAll(cleared)
 	e.limitClearing(cleared, e.builder.releasedThrough)
 	e.recordClearing(days)

@@ -98,6 +98,18 @@ func (e *engine) noteRevisedDays(r *link.Record) {
 	}
 }
 
+// addRevisedDays keeps days unverified until day is proven.
+func (e *engine) addRevisedDays(day cell.Day, days daySet) {
+	revised := slices.Clone(e.state.RevisedDays[day])
+	revised.addAll(days)
+	if slices.Equal(revised, e.state.RevisedDays[day]) {
+		return
+	} else if e.state.RevisedDays == nil {
+		e.state.RevisedDays = map[cell.Day]daySet{}
+	}
+	e.state.RevisedDays[day], e.needsCheckpoint = revised, true
+}
+
 // listRevisedDays returns the days that an unproven import has changed, and forgets the imports that are proven.
 func (e *engine) listRevisedDays() (days daySet) {
 	waitingVoidCounts := e.countWaitingVoids()

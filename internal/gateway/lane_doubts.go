@@ -205,6 +205,8 @@ func (e *engine) applyInheritedDoubts() bool {
 		e.state.UnverifiedDays.addAll(inherited.Unacked)
 		e.rejected.addLostDays(inherited.Rejected)
 		e.addLostRefunds(inherited.Rejected)
+		unlistedDays := inherited.Mismatched.subtract(e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])
+		e.addLostMismatches(unlistedDays, daySet{{Last: cell.MaxDay}}) // Any field may have differed.
 		e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].addAll(inherited.Mismatched)
 		e.state.LostMismatchDays.addAll(inherited.Mismatched)
 		for day := range inherited.Cleared.subtract(e.builder.gaps[wire.Gap_CLEARED]).iterateDays {

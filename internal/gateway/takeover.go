@@ -122,6 +122,7 @@ func (e *engine) continueFromCentral(central *wire.Summary, absent absentDays) e
 	// The totals behind an adopted mismatch are lost, so the agreement of one other field must not end its gap.
 	suspectDays.addAll(newSummaryBuilder(central).gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])
 	e.builder.addGaps(central.Gaps)
+	e.adoptMismatches(central)
 	silentDays := newSummaryBuilder(central).gaps[wire.Gap_NO_TRANSACTIONS]
 	e.state.AdoptedSilentDays.addAll(silentDays)
 	e.state.ExplainedDays.removeAll(silentDays)

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+// newLaneStoreWithEndedDays has 40 sales of 100 cents on each of days 0 and 1.
+func newLaneStoreWithEndedDays(t *testing.T) *laneStore {
+	s := newSyncedLaneStore(t)
+	s.reportUntil(2*oneDay+9*time.Hour, s.a, s.b)
+	s.syncCentral()
+	return s
+}
+
+func (s *laneStore) takeOverAndReport() {
+	takeoverTime := s.clock.now.Sub(testStart) + time.Hour
+	s.takeOverAt(takeoverTime)
+	s.reportUntil(takeoverTime+oneDay, s.a, s.b)
+	s.syncCentral()
+}
+
+func TestCorrectedRefundTotalsFlagNoDayAfterATakeover(t *testing.T) {
+	s := newLaneStoreWithEndedDays(t)
+	s.closeWithTotals(1, 4000, 100, 40)
+	s.requireUnverifiedDays("0..0")
+	s.closeWithTotals(1, 4000, 0, 40)
+	s.sendHeartbeats()
+	s.syncCentral()
+	s.takeOverAndReport()
+	s.requireGaps("")
+	s.requireUnverifiedDays("")
+}
+
+func TestTakeoversKeepTheFlagsOfMissingRefundsUntilTheirTotalsAgree(t *testing.T) {
+	for _, isOffline := range []bool{false, true} {
+		s := newLaneStoreWithEndedDays(t)
+		s.closeWithTotals(1, 4000, 100, 40)
+		s.sendHeartbeats()
+		if !isOffline {
+			s.syncCentral()
+		}
+		for range 2 {
+			s.takeOverAndReport()
+			s.closeWithTotals(0, 4000, 0, 40)
+			if !s.isFlagged(0) {
+				t.Fatalf("isOffline=%t: day 0 is exact, although the totals of day 1 have shown a missing refund", isOffline)
+			}
+			s.syncCentral()
+		}
+		s.closeWithTotals(1, 4000, 0, 40)
+		s.requireGaps("")
+		s.requireUnverifiedDays("")
+	}
+}
+
+// An outbox does not know which fields have differed, so the successor needs the totals again.
+func TestTotalsVerifyADayBeforeALostMismatchOfSales(t *testing.T) {
+	for _, isOffline := range []bool{false, true} {
+		s := newLaneStoreWithEndedDays(t)
+		s.closeWithTotals(1, 4100, 0, 41)
+		s.sendHeartbeats()
+		if !isOffline {
+			s.syncCentral()
+		}
+		s.takeOverAndReport()
+		s.closeWithTotals(0, 4000, 0, 40)
+		if isOffline {
+			s.closeWithTotals(1, 4100, 0, 41)
+		}
+		if s.isFlagged(0) {
+			t.Errorf("isOffline=%t: day 0 is flagged, although only the sales of day 1 differ", isOffline)
+		}
+	}
+}
+
+func TestTakeoverKeepsTheFlagsOfClearedMissingRefunds(t *testing.T) {
+	for name, copyClearing := range map[string]func(*laneStore){
+		"outboxes": (*laneStore).sendHeartbeats, "aggregators": (*laneStore).syncCentral,
+	} {
+		s := newLaneStoreWithEndedDays(t)
+		s.closeWithTotals(1, 4000, 100, 40)
+		s.clearDay(1)
+		copyClearing(s)
+		s.takeOverAndReport()
+		if !s.isFlagged(0) {
+			t.Errorf("%s: day 0 is exact, although the totals of day 1 have shown a missing refund", name)
+		}
+	}
+}
+
+// See journal/bugs/takeover-forgets-missing-refunds.md.
+func TestOwnTotalsEndNoAdoptedFlagOfClearedMissingRefunds(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is exact`) {
+		return
+	}
+	s := newLaneStoreWithEndedDays(t)
+	s.closeWithTotals(1, 4000, 100, 40)
+	s.clearDay(1)
+	s.syncCentral()
+	s.takeOverAndReport()
+	s.closeWithTotals(0, 4000, 0, 40)
+	if !s.isFlagged(0) {
+		t.Error("day 0 is exact, although the totals of day 1 have shown a missing refund")
+	}
+}
+
+// newStoreWithEndedSecondDay has 20 sales of 100 cents on day 1, and no flag.
+func newStoreWithEndedSecondDay(t *testing.T) *testStore {
+	s := newVerifiedStore(t)
+	s.send(newSales("second", 20, 36*time.Hour)...)
+	s.advanceTo(3 * oneDay)
+	return s
+}
+
+func TestMissingSalesFlagEarlierDaysOnlyIfTheyMayHideAVoid(t *testing.T) {
+	for name, c := range map[string]struct {
+		salesCents, transactionCount int64
+		expected                     string
+	}{"sale": {2100, 21, ""}, "void": {2000, 21, "0..0"}, "sale and void": {2100, 22, "0..0"}} {
+		t.Run(name, func(t *testing.T) {
+			s := newStoreWithEndedSecondDay(t)
+			s.sendControlTotals(1,
+				ControlTotals{SalesCents: &c.salesCents, RefundCents: new(int64(0)), TransactionCount: &c.transactionCount})
+			s.requireUnverifiedDays(c.expected)
+			s.sendControlTotals(1, ControlTotals{Footfall: &c.transactionCount}) // All are sales.
+			s.clearDay(1)
+			s.requireUnverifiedDays("")
+		})
+	}
+}
+
+func TestUpgradeFlagsTheDaysOfRefundsThatEarlierTotalsShow(t *testing.T) {
+	for refundCents, expected := range map[int64]string{200: "0..0", 100: "", 0: ""} {
+		s := newStoreWithEndedSecondDay(t)
+		s.send(newReturn("return", "first-0", 36*time.Hour, 100))
+		s.closeWithTotals(1, 2000, refundCents, 20)
+		s.engine.state.UnmatchedRefundDays, s.engine.state.RevisedDays = nil, nil
+		s.upgradeFromUnmarkedLog()
+		s.requireUnverifiedDays(expected)
+	}
+}
