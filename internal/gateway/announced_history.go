@@ -4,14 +4,44 @@ package gateway
 // such a day only while it is announced: unverified in a version that the aggregators or the outboxes have, whatever
 // its control totals. Every later version has the announcement, or else lists or contains the saved transactions.
 
-import "github.com/storesum/storesum/internal/cell"
+import (
+	"math"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/pos"
+)
+
+// selectOldLaneDays returns those of days that have lanes and precede the correction window.
+func (e *engine) selectOldLaneDays(days daySet) (selected daySet) {
+	firstRevisableDay := e.getFirstRevisableDay(e.clock.readTime().getLatest().Unix())
+	for _, dayRange := range days.subtract(daySet{{First: firstRevisableDay, Last: cell.MaxDay}}) {
+		selected.addAll(e.selectLaneDays(dayRange.First, dayRange.Last))
+	}
+	return selected
+}
+
+// findOldRevisedDays returns the days that need an announcement because transaction changes them through its original.
+func (e *engine) findOldRevisedDays(transaction *pos.Transaction) (daySet, error) {
+	if transaction.Type == pos.Sale || transaction.OriginalID == "" {
+		return nil, nil
+	}
+	savedID, err := e.findMeantOriginal(transaction, transaction.Time)
+	if err != nil && !isRejection(err) {
+		return nil, err
+	}
+	days, isRetained, err := e.findChangedDays(unappliedRefund{
+		sentID: transaction.OriginalID, savedID: savedID, isVoid: transaction.Type == pos.Void,
+		earliestTime: math.MaxInt64, latestTime: math.MaxInt64, // No refund changes a deleted original.
+	})
+	if err != nil || !isRetained {
+		return nil, err
+	}
+	return e.selectOldLaneDays(days), nil
+}
 
 // announceHistory announces and returns those of days that need it. The caller then calls refreshCaveats.
-func (e *engine) announceHistory(days daySet) (announced daySet) {
-	lanes, firstRevisableDay := &e.state.Lanes, e.getFirstRevisableDay(e.clock.readTime().getLatest().Unix())
-	for _, dayRange := range days.subtract(daySet{{First: firstRevisableDay, Last: cell.MaxDay}}) {
-		announced.addAll(e.selectLaneDays(dayRange.First, dayRange.Last))
-	}
+func (e *engine) announceHistory(days daySet) daySet {
+	lanes, announced := &e.state.Lanes, e.selectOldLaneDays(days)
 	if len(announced.subtract(lanes.AnnouncedDays)) > 0 {
 		lanes.AnnouncedDays.addAll(announced)
 		lanes.MarkVersion, e.minVersion, e.needsCheckpoint = e.getNextVersion(), e.getNextVersion(), true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 // newLaneStoreWithEndedDays has 40 sales of 100 cents on each of days 0 and 1.
@@ -140,5 +141,29 @@ func TestUpgradeFlagsTheDaysOfRefundsThatEarlierTotalsShow(t *testing.T) {
 		s.engine.state.UnmatchedRefundDays, s.engine.state.RevisedDays = nil, nil
 		s.upgradeFromUnmarkedLog()
 		s.requireUnverifiedDays(expected)
+	}
+}
+
+func TestTakeoverFlagsTheOldDayThatImportedReturnsRevise(t *testing.T) {
+	for _, importTime := range []time.Duration{6*oneDay + 12*time.Hour, 9 * oneDay} { // Day 3 is in the window, or not.
+		s := newLaneStore(t)
+		s.setCorrectionWindow(4)
+		s.tradeInBothLanes(9 * time.Hour)
+		s.syncAsNewProcess()
+		s.reportUntil(importTime, s.a, s.b)
+		s.importHistory(s.syncCentral, newSales("history", 12, oneDay+15*time.Hour)...)
+		s.closeWithRecordedCounts(1, 1)
+		s.settle()
+		s.syncCentral()
+		s.requireUnverifiedDays("")
+		var returns []simulate.Transaction
+		for _, sale := range newSales("history", 12, 0) {
+			returns = append(returns, newReturn("return-"+sale.ID, sale.ID, 3*oneDay+15*time.Hour, 100))
+		}
+		s.importHistory(s.sendHeartbeats, returns...)
+		s.takeOverAndReport()
+		if !s.isFlagged(1) {
+			t.Errorf("importTime=%s: day 1 is exact without the imported returns", importTime)
+		}
 	}
 }

@@ -77,21 +77,28 @@ func (e *engine) markNewLines(lines []pos.Line) (announcedDays daySet, isCopied 
 	return announcedDays, e.isMarkCopied(days) && e.isAnnouncementCopied(announcedDays), e.refreshCaveats()
 }
 
-// findNewLaneDays returns the days with lanes on which lines have a transaction that is not recorded.
+// findNewLaneDays returns the days with lanes on which lines have a transaction that is not recorded, and those
+// before the correction window that such a refund changes.
 func (e *engine) findNewLaneDays(lines []pos.Line) (days daySet, _ error) {
 	for index := range lines {
 		line := &lines[index]
 		day := e.getDay(line.Time.Unix())
-		if line.Err != nil || days.contains(day) || !e.hasLanes(day) {
+		if line.Err != nil || days.contains(day) && line.OriginalID == "" || !e.hasLanes(day) {
 			continue
 		}
 		existing, err := e.findRepeated(new(e.shoppers.hashTransaction(line.Transaction)), "")
 		if err != nil && !isRejection(err) {
 			return nil, err
 		}
-		if existing == nil {
-			days.add(day, day)
+		if existing != nil {
+			continue
 		}
+		revisedDays, err := e.findOldRevisedDays(&line.Transaction)
+		if err != nil {
+			return nil, err
+		}
+		days.add(day, day)
+		days.addAll(revisedDays)
 	}
 	return days, nil
 }
