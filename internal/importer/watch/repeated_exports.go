@@ -1,7 +1,7 @@
 package watch
 
 // A back office can export its receipts again in another time zone or under other numbers, with no edit of the mapping.
-// Single receipts resemble each other by chance, so the receipts of one read are judged together, as by an import.
+// Single receipts resemble each other by chance, so the receipts of one read are judged together.
 
 import (
 	"maps"
@@ -16,7 +16,6 @@ func listHashedReceipts(entries []fingerprint) (receipts []importer.HashedReceip
 	for _, entry := range entries {
 		receipts = append(receipts, importer.HashedReceipt{
 			Time: entry.getTime(), Lane: uint64(entry.Lane), Number: entry.Number, Totals: entry.Totals,
-			LacksSeconds: entry.LacksSeconds,
 		})
 	}
 	return receipts
@@ -27,8 +26,8 @@ func listHashedReceipts(entries []fingerprint) (receipts []importer.HashedReceip
 func (w *Watcher) listCopyCandidates(
 	receipts []importer.JournalReceipt,
 ) (added []*importer.JournalReceipt, addedEntries, candidates []fingerprint) {
-	const nearMinuteCount = 2
-	isListed, isAddedTotals, minutes := map[fingerprint]bool{}, map[uint64]bool{}, map[int64]bool{}
+	const nearMinuteCount = int64(importer.JournalCopyRadius / time.Minute)
+	isListed, minutes := map[fingerprint]bool{}, map[int64]bool{}
 	for index := range receipts {
 		r := &receipts[index]
 		if r.Number == "" || r.RejectionCode != "" || len(r.Lines) == 0 {
@@ -45,8 +44,7 @@ func (w *Watcher) listCopyCandidates(
 			continue
 		}
 		added, addedEntries, candidates = append(added, r), append(addedEntries, current), append(candidates, others...)
-		isAddedTotals[current.Totals] = true
-		for offset := int64(-nearMinuteCount); offset <= nearMinuteCount; offset++ {
+		for offset := -nearMinuteCount; offset <= nearMinuteCount; offset++ {
 			minutes[current.UnixTime/mapping.SecondsPerMinute+offset] = true
 		}
 	}
@@ -55,7 +53,7 @@ func (w *Watcher) listCopyCandidates(
 	}
 	addNear := func(entries []fingerprint) {
 		for _, entry := range entries {
-			if isAddedTotals[entry.Totals] && minutes[entry.UnixTime/mapping.SecondsPerMinute] {
+			if minutes[entry.UnixTime/mapping.SecondsPerMinute] {
 				candidates = append(candidates, entry)
 			}
 		}

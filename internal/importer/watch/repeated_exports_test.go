@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // formatExport returns count receipts of lane 1 with distinct amounts, from start on.
@@ -89,4 +91,48 @@ func TestAppendedCopyOfTheLastReceiptIsAGap(t *testing.T) {
 			f.requireSaved(idleTimeout, expected+" 4:200", true)
 		})
 	}
+}
+
+func TestRenumberedExportOfShortLanesWithoutSecondsIsAGap(t *testing.T) {
+	formatLanes := func(prefix string) string {
+		text := header
+		for number := range 24 {
+			text += fmt.Sprintf("%d,%s%d,2026-01-13 12:%02d,milk,1,%d.00\n", number%6+1, prefix, number, number/6*3, number+1)
+		}
+		return text
+	}
+	runFixture(t, func(f *fixture) {
+		f.appendText("first", formatLanes(""))
+		f.startWatcher()
+		f.requireGaps(2 * idleTimeout)
+		f.appendText("second", formatLanes("R"))
+		f.requireGaps(2*idleTimeout, 0)
+	})
+}
+
+// requireRepeatGap requires a gap after count receipts are exported again with prefix and shift.
+func requireRepeatGap(t *testing.T, prefix string, shift time.Duration, layout string, count int) {
+	runFixture(t, func(f *fixture) {
+		start := saleTime.Add(-3 * time.Hour)
+		f.writeText(".mapping", mappingText+"receipt_scope: time\n")
+		f.appendText("first", formatExport("", start, layout, count))
+		f.startWatcher()
+		f.requireGaps(2 * idleTimeout)
+		f.appendText("second", formatExport(prefix, start.Add(shift), layout, count))
+		f.requireGaps(2*idleTimeout, 0)
+	})
+}
+
+func TestExportWithAnotherZoneAndOtherNumbersIsAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[\] are gaps, expected \[0\]`) {
+		return
+	}
+	requireRepeatGap(t, "R-", time.Hour, time.DateTime, 24)
+}
+
+func TestShortRepeatedExportWithoutSecondsIsAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the days \[\] are gaps, expected \[0\]`) {
+		return
+	}
+	requireRepeatGap(t, "R-", 0, "2006-01-02 15:04", 5)
 }
