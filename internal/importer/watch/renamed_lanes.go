@@ -17,6 +17,9 @@ import (
 // minRenamedCount is the number of matches of a lane's day that is evidence even in text that a till has appended.
 const minRenamedCount = 3
 
+// maxBasketTime is how long after its time a till can write a receipt, which it may date by its first item.
+const maxBasketTime = 15 * time.Minute
+
 // laneChange has the hashes of a receipt's lane, and of the lane under which it may be saved.
 type laneChange struct{ lane, savedLane uint32 }
 
@@ -26,6 +29,8 @@ type laneMatch struct {
 	receipt *importer.JournalReceipt
 	// savedScheme is that of the other receipt's fingerprint.
 	savedScheme uint32
+	// lacksSeconds is set if one of the two times has none.
+	lacksSeconds bool
 }
 
 // pendingReceipt is a receipt of a file that is not saved yet, because it may grow.
@@ -95,7 +100,9 @@ func (w *Watcher) listLaneMatches(receipts []importer.JournalReceipt) (matches [
 			}
 			current := w.buildFingerprint(r)
 			if saved.Lane != current.Lane && saved.Totals == current.Totals && !w.isSaved(r) {
-				matches = append(matches, laneMatch{laneChange{current.Lane, saved.Lane}, r, saved.Scheme})
+				matches = append(matches, laneMatch{
+					laneChange{current.Lane, saved.Lane}, r, saved.Scheme, saved.LacksSeconds || r.LacksSeconds,
+				})
 			}
 		}
 	}
@@ -139,8 +146,10 @@ func (w *Watcher) listRenamedReceipts(
 		key := changeDay{match.laneChange, getLaneDay(match.receipt)}
 		matchCounts[key]++
 		hasChangedScheme := file.Scheme != 0 && file.Scheme != w.scheme && match.savedScheme == w.scheme
-		needsNoCount[key] = needsNoCount[key] || hasChangedScheme ||
-			file.Position.End == 0 && file.Unread.First.Sub(match.receipt.Time) > maxWriteTime
+		delay := file.Unread.First.Sub(match.receipt.Time)
+		// Lanes that open together often have one number, minute and total in their first receipts.
+		needsNoCount[key] = needsNoCount[key] || hasChangedScheme || file.Position.End == 0 && delay > maxWriteTime &&
+			(delay > maxBasketTime || !match.lacksSeconds || len(w.listLaneTimes(key.savedLane, key.day)) > 1)
 	}
 	isEvident := map[laneChange]bool{}
 	for key, count := range matchCounts {
