@@ -32,6 +32,13 @@ const (
 	voidSuffix, returnSuffix = ":void", ":return"
 )
 
+func getRefundSuffix(r *receipt.RejectedRecord) string {
+	if r.IsOutsideTotals {
+		return voidSuffix
+	}
+	return returnSuffix
+}
+
 // listRefundableDays returns the days that input of the days first to last would change, if it has a refund whose
 // original is unknown: those, and the correction window before them.
 func listRefundableDays(settings *mapping.Settings, first, last cell.Day) (days []cell.Day) {
@@ -95,10 +102,7 @@ func (p *importPlan) buildRejectionReports(today cell.Day) reportSet {
 	for _, r := range p.allRejections {
 		merged := r
 		merged.ReportID = receipt.FormatReportID(xxh3.HashString(r.File + p.allRejections[0].ReportID))
-		days, suffix := listDays(&r), returnSuffix
-		if r.IsOutsideTotals {
-			suffix = voidSuffix
-		}
+		days, suffix := listDays(&r), getRefundSuffix(&r)
 		var refundableDays []cell.Day
 		if r.LacksOriginal && len(days) > 0 {
 			refundableDays = listRefundableDays(p.Settings, slices.Min(days), slices.Max(days))
@@ -130,8 +134,10 @@ func (p *importPlan) buildRejectionReports(today cell.Day) reportSet {
 // and verify that day without it.
 func (p *importPlan) buildDayReports(entries []*receipt.Entry, message string) reportSet {
 	reports, counts, hashDays := reportSet{}, countPartsByDay(entries), sync.OnceValue(p.hashDays)
-	// links has the refunds whose originals are among the days of entries, and lastRefundDays their last day by that day.
-	links, lastRefundDays := reportSet{}, map[cell.Day]cell.Day{}
+	// By suffix, links has the refunds whose originals are among the days of entries, and lastRefundDays their last day
+	// by that day.
+	links := map[string]reportSet{voidSuffix: {}, returnSuffix: {}}
+	lastRefundDays := map[string]map[cell.Day]cell.Day{voidSuffix: {}, returnSuffix: {}}
 	for day := range counts {
 		reports.add(&receipt.RejectedRecord{ReportID: receipt.FormatReportID(hashDays()[day])}, day, nil, message)
 	}
@@ -142,19 +148,24 @@ func (p *importPlan) buildDayReports(entries []*receipt.Entry, message string) r
 		}
 		for _, id := range r.OriginalIDs {
 			if day := p.findOriginalDay(id); day != e.GetDay() && counts[day] > 0 {
-				links.add(&r, e.GetDay(), []string{cmp.Or(p.translateOriginalID(id), id)}, message)
-				lastRefundDays[day] = max(lastRefundDays[day], e.GetDay())
+				suffix := getRefundSuffix(&r)
+				links[suffix].add(&r, e.GetDay(), []string{cmp.Or(p.translateOriginalID(id), id)}, message)
+				lastRefundDays[suffix][day] = max(lastRefundDays[suffix][day], e.GetDay())
 			}
 		}
 	}
-	if len(links) <= maxReportCount {
-		maps.Copy(reports, links)
-		return reports
-	}
-	for originalDay, refundDay := range lastRefundDays { // A day then waits for the last day that refunds it.
-		id := receipt.FormatReportID(hashDays()[refundDay]) + voidSuffix
-		for _, day := range []cell.Day{originalDay, refundDay} {
-			reports[client.RejectedReceipt{ID: id, Date: day.String(), IsVoid: true}] = message
+	linkCount := 0
+	for _, suffix := range []string{voidSuffix, returnSuffix} { // Amounts end no report of voids, so they come first.
+		if linkCount+len(links[suffix]) <= maxReportCount {
+			linkCount += len(links[suffix])
+			maps.Copy(reports, links[suffix])
+			continue
+		}
+		for originalDay, refundDay := range lastRefundDays[suffix] { // A day then waits for the last day that refunds it.
+			id := receipt.FormatReportID(hashDays()[refundDay]) + suffix
+			for _, day := range []cell.Day{originalDay, refundDay} {
+				reports[client.RejectedReceipt{ID: id, Date: day.String(), IsVoid: true}] = message
+			}
 		}
 	}
 	return reports

@@ -116,3 +116,20 @@ func TestRefusedReturnFlagsItsRefusedSaleUntilItIsRecorded(t *testing.T) {
 		s.checkExactness("2027-01-04", true)
 	}
 }
+
+func TestCorrectedImportEndsTheReportsOfManyRefusedReturns(t *testing.T) {
+	const count = maxReportCount + 1
+	rows := linkHeader
+	for number := 1; number <= count; number++ {
+		rows += fmt.Sprintf("1,%d,2027-01-01 10:00:07,,milk,1,7.00,sale,,,\n", number)
+		rows += fmt.Sprintf("2,%d,2027-01-04 11:00:07,,milk,1,7.00,return,%[1]d,1,2027-01-01\n", number)
+	}
+	s := newTestStore(t, testCatalog).
+		withTotals(fmt.Sprintf("2027-01-01,%d,0,%d\n2027-01-04,100,%d,1", 700*count+100, count+1, 700*count))
+	must(s.importFiles(linkMapping, rows))
+	s.checkExactness("2027-01-01", false)
+	must(s.importFiles(linkMapping, rows+"3,1,2027-01-01 12:00:07,,milk,1,1.00,sale,,,\n"+
+		"3,1,2027-01-04 12:00:07,,milk,1,1.00,sale,,,\n"))
+	s.checkExactness("2027-01-01", true)
+	s.checkExactness("2027-01-04", true)
+}
