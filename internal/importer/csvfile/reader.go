@@ -231,7 +231,8 @@ func (r *csvReader) readLineItem() error {
 	if namesStore && widthError == nil && !r.MatchStore(store) {
 		r.Skipped.AddOmission(receipt.ReasonOtherStore, r.estimateAmount())
 		r.noteOtherStore(store)
-		if r.IsJournal {
+		// A total row can have its label in the store column, but has neither a receipt number nor a time.
+		if r.IsJournal && (r.fields[mapping.ColumnReceipt] != "" || !r.getIdentity().time.IsZero()) {
 			r.NoteSkippedStore(store, r.getIdentity().time)
 		}
 		if !r.statedStores[statedStore] {
