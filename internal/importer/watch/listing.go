@@ -27,7 +27,7 @@ func (w *Watcher) applyListing(current listing) {
 	for id, listed := range current.files {
 		isNameInUse[listed.Name] = isNameInUse[listed.Name] || listed.isPresent
 		if w.files[id] == nil {
-			w.addFile(id, listed, predecessors[listed.Name])
+			w.addFile(id, current.files, predecessors[listed.Name])
 			added = append(added, w.files[id])
 		}
 		file := w.files[id]
@@ -90,13 +90,15 @@ func (w *Watcher) endUnknownTime(now time.Time) {
 	w.state.StoreTime = period{}.include(assumed, now).First
 }
 
-// addFile needs the last file that had the name of listed, or nil.
-func (w *Watcher) addFile(id fileID, listed listedFile, predecessor *watchedFile) {
-	file := &watchedFile{id: id, listed: listed, isNew: true, isChanged: true}
+// addFile needs the last file that had the name of listedFiles[id], or nil.
+func (w *Watcher) addFile(id fileID, listedFiles map[fileID]listedFile, predecessor *watchedFile) {
+	file := &watchedFile{id: id, listed: listedFiles[id], isNew: true, isChanged: true}
 	file.listed.isPresent = true
 	if predecessor != nil { // The file can have been truncated before a read has found its header.
 		file.Position = predecessor.Position.Truncate()
-		file.FormerSize = cmp.Or(predecessor.Status.Size, predecessor.FormerSize)
+		if !listedFiles[predecessor.id].isLinked { // A rename truncates nothing.
+			file.FormerSize = cmp.Or(predecessor.Status.Size, predecessor.FormerSize)
+		}
 	} else if !w.previousListingTime.IsZero() {
 		file.namedAt = w.listedAt
 	}

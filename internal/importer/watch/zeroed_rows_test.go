@@ -41,7 +41,7 @@ func TestZeroedRowsOfACSVJournalAreAGap(t *testing.T) {
 
 func TestZeroedStartOfANewJournalIsAGap(t *testing.T) {
 	zeroed := strings.Repeat("\x00", len(formatLines(3)))
-	for _, text := range []string{zeroed + formatLines(4), zeroed} {
+	for _, text := range []string{zeroed + formatLines(4), zeroed, strings.Repeat(zeroed, 3) + formatLines(6)} {
 		runFixture(t, func(f *fixture) {
 			f.appendText("journal", formatLines(1, 2))
 			f.startWatcher()
