@@ -231,6 +231,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Unmarked records are judged by the series of their ids](decisions/series-of-unmarked-ids.md)
 - [Each watched byte is saved, pending or a gap, across restarts](decisions/watched-file-state.md)
 - [Only the mapping lets a watcher skip a store value](decisions/unlisted-store-values.md)
+- [A watcher drops a repeated export only by its odds](decisions/odds-of-a-repeated-export.md)
 - [Unreadable input flags the days that its refunds can change](decisions/days-of-unreadable-refunds.md)
 - [A watched line names the categories with which it was read](decisions/category-hash-of-watched-lines.md)
 

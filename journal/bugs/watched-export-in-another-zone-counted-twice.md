@@ -15,3 +15,5 @@ Applying the rule for edited mappings to each receipt was not chosen. With short
 **Tests.** `watch.TestExportInAnotherZoneOrRenumberedSavesNoReceiptAgain`, `TestExportThatAZoneMovesPastMidnightFlagsBothDays`, `TestResemblanceOfFewReceiptsOrOfAnotherLaneIsNoRepeat`, and the step `export under other numbers` of the random histories.
 
 **Seen on the way.** With the new steps, seed 99 of the fault histories (`-histories 150`) saves three receipts twice, on a day that other faults flag. A lane has its former name again one second after the renamed export, and that later file is read first. Three matches are then no majority of the period that both names cover, which the unchanged rule for renamed lanes requires.
+
+**Superseded.** The import's rules dropped distinct sales here, and [a likelihood ratio](../decisions/odds-of-a-repeated-export.md) replaced them.
