@@ -53,7 +53,7 @@ paths:
   /v1/transactions/list:
     post:
       summary: One page of the retained transactions of some business dates, in order of arrival
-      description: 403 unless the caller is on the store's machine. A page may be empty although more follow.
+      description: 403 unless the caller is on the store's machine. 409 for only the current day with Go's default User-Agent, which is how an importer of 0.5.0 starts. A page may be empty although more follow.
       requestBody:
         required: true
         content:

@@ -120,7 +120,7 @@ func (s *server) getStatus(_ http.ResponseWriter, request *http.Request) (any, e
 // getTotals omits the recorded and withheld totals for a remote caller, because two replies can differ by one basket.
 func (s *server) getTotals(_ http.ResponseWriter, request *http.Request) (any, error) {
 	// A local program may expect them, and Go decodes an absent field as 0. Only this release's client names itself.
-	if s.lacksLocalSuffix(request) && strings.HasPrefix(request.UserAgent(), "Go-http-client/") {
+	if s.lacksLocalSuffix(request) && hasDefaultUserAgent(request) {
 		return nil, refusal.New(refusal.Forbidden, "the recorded and withheld totals need the admin.token in %s; for only "+
 			"the released ones, upgrade the storesum command or Go client, or set a User-Agent", s.LocalTokenDirectory)
 	}
@@ -136,6 +136,27 @@ func (s *server) getTotals(_ http.ResponseWriter, request *http.Request) (any, e
 	return reply, cmp.Or(err, s.checkCellReader(request))
 }
 
+// hasDefaultUserAgent is true for the commands and the Go client of 0.5.0 and earlier.
+func hasDefaultUserAgent(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "Go-http-client/")
+}
+
+// checkImporter refuses the listing of the current day with which an import of 0.5.0 starts, before it has changed
+// anything. Its batches would not say that their ids are derived, and look like those of a till.
+func (s *server) checkImporter(request *http.Request, dates []cell.Day) error {
+	if !hasDefaultUserAgent(request) || len(dates) != 1 {
+		return nil
+	}
+	// The day can have ended since the importer read the status.
+	now, calendar := s.Gateway.GetStatus().Time, s.Gateway.GetCatalog().Stores[0].Calendar
+	today, _ := calendar.GetSlot(now)
+	if earliest, _ := calendar.GetSlot(now.Add(-time.Minute)); dates[0] < earliest || dates[0] > today {
+		return nil
+	}
+	return refusal.New(refusal.Conflict, "an importer of 0.5.0 or earlier does not mark the ids that it derives; "+
+		"upgrade the storesum command or Go client, or set a User-Agent in another program")
+}
+
 // checkCellReader follows the read of the cells, since a rebuild can begin during it.
 func (s *server) checkCellReader(request *http.Request) error {
 	if s.isLocal(request) {
@@ -145,16 +166,20 @@ func (s *server) checkCellReader(request *http.Request) error {
 }
 
 func (s *server) listTransactions(writer http.ResponseWriter, request *http.Request) (any, error) {
-	if !s.isLocal(request) {
-		return nil, refusal.New(refusal.Forbidden, "%s is served only to a caller on the store's machine, with the "+
-			"admin.token in the gateway's data directory", request.URL.Path)
-	}
 	var body struct {
 		Dates  []cell.Day `json:"dates"`
 		Cursor int64      `json:"cursor"`
 	}
-	if err := httpapi.DecodeJSON(writer, request, maxCommandBytes, &body); err != nil {
+	decodeError := httpapi.DecodeJSON(writer, request, maxCommandBytes, &body)
+	if err := s.checkImporter(request, body.Dates); err != nil {
 		return nil, err
+	}
+	if !s.isLocal(request) {
+		return nil, refusal.New(refusal.Forbidden, "%s is served only to a caller on the store's machine, with the "+
+			"admin.token in the gateway's data directory", request.URL.Path)
+	}
+	if decodeError != nil {
+		return nil, decodeError
 	}
 	return s.Gateway.ListTransactions(body.Dates, body.Cursor)
 }
