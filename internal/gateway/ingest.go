@@ -258,6 +258,7 @@ func (e *engine) ingestLine(
 	e.fillRecord(added, &transaction, prepared.lines, arrived.now)
 	added.ID, added.SuffixBytes = line.ID+idSuffix, len(idSuffix)
 	added.HasDerivedID, added.IsWatched = hasDerivedID, line.HasDerivedID && !hasDerivedID
+	added.IsFromOldOutbox = arrived.isFromOldOutbox() && !line.HasDerivedID && getIDSpelling(added.ID).isDatedDerivable()
 	if added.Kind != link.KindSale {
 		added.OriginalID = originalID
 	}

@@ -25,6 +25,8 @@ const (
 	// an import's.
 	originUnmarked
 	originUnmarkedImport
+	// originOldOutbox is a till's or a watcher's dated id from an outbox of 0.5.0. See mayHaveOutboxOriginal.
+	originOldOutbox
 
 	anyImport = originImport | originUnmarkedImport
 )
@@ -32,10 +34,11 @@ const (
 // otherOrigins has, by the origin of a refund, those that may have given its original another id. See also
 // unmarkedRecords.selectDays.
 var otherOrigins = map[originSet]originSet{
-	originTill:     originImport | originWatcher,
-	originImport:   originTill | originWatcher | originUnmarked,
-	originWatcher:  originTill | originImport,
-	originUnmarked: originImport,
+	originTill:      originImport | originWatcher,
+	originImport:    originTill | originWatcher | originUnmarked,
+	originWatcher:   originTill | originImport,
+	originUnmarked:  originImport,
+	originOldOutbox: originImport | originWatcher,
 }
 
 // recordSpan has the log positions of the first and the last of some records, and their latest time in Unix seconds.
@@ -90,6 +93,8 @@ func (e *engine) getOrigin(r *link.Record) originSet {
 		return originImport
 	case r.IsWatched:
 		return originWatcher
+	case r.IsFromOldOutbox:
+		return originOldOutbox
 	case txlog.Position(r.Sequence) > unmarked.LogEnd:
 		return originTill
 	case unmarked.mayBeImported(r, e.getDay(r.Time)):
@@ -117,6 +122,7 @@ func (e *engine) noteOrigin(r *link.Record) {
 		} else if origin == originTill {
 			e.state.Unmarked.noteTillID(r.ID)
 		}
+		e.state.Unmarked.noteOutboxID(origin, r.ID, day)
 		if origin&anyImport != 0 {
 			e.state.LatestImportedTime = max(e.state.LatestImportedTime, r.Time)
 		}
@@ -161,7 +167,9 @@ func newRefundSource(origin originSet, id, originalID string) refundSource {
 func (e *engine) selectOriginDays(days cell.DayRange, refund refundSource) (selected daySet) {
 	unmarkedDays := e.state.Unmarked.selectDays(refund)
 	for day := days.First; day <= days.Last; day++ {
-		if e.state.Origins[day].Origins&otherOrigins[refund.origin] != 0 || unmarkedDays.contains(day) {
+		origins := e.state.Origins[day].Origins
+		if origins&otherOrigins[refund.origin] != 0 || unmarkedDays.contains(day) ||
+			origins&originOldOutbox != 0 && e.state.Unmarked.mayHaveOutboxOriginal(day, refund) {
 			selected.add(day, day)
 		}
 	}
@@ -181,7 +189,7 @@ func (e *engine) getOriginalDays(dates []cell.Day, unixTime int64, origin origin
 	year, month, dayOfMonth := first.Time().Date()
 	midnight := time.Date(year, month, dayOfMonth, 0, 0, 0, 0, e.store.Calendar.GetLocation(first))
 	dated := cell.DayRange{First: e.getDay(midnight.Unix()), Last: last}
-	if origin&(originTill|originUnmarked) != 0 {
+	if origin&(originTill|originUnmarked|originOldOutbox) != 0 {
 		dated.First = min(dated.First, e.getDay(first.Time().Unix()))
 		dated.Last = max(dated.Last, e.getDay(last.Time().Unix()+cell.SecondsPerDay-1))
 	}

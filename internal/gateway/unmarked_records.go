@@ -107,6 +107,8 @@ type unmarkedRecords struct {
 	LastRejection int64 `json:"last_rejection,omitempty"`
 	// Series has, by idSpelling.series, those that have a day.
 	Series map[string]*unmarkedSeries `json:"series,omitempty"`
+	// OutboxSeries has, by series, the days of the later records of originOldOutbox that no watcher has continued.
+	OutboxSeries map[string]daySet `json:"outbox_series,omitempty"`
 }
 
 // hasArrivedLate reports whether r arrived later than a till posts: at once, to within the error of its clock.
@@ -143,7 +145,7 @@ func (u *unmarkedRecords) selectDays(refund refundSource) (days daySet) {
 	if refund.origin == originWatcher {
 		return nil
 	}
-	isTills, named := refund.origin == originTill, refund.named
+	isTills, named := refund.origin&(originTill|originOldOutbox) != 0, refund.named
 	mayBeTills := isTills || refund.origin == originUnmarked && !named.hasDerivedForm()
 	for name, series := range u.Series {
 		isOwn := refund.own.isDerivable && refund.own.isOfSeries(name, !isTills)
@@ -162,6 +164,7 @@ func (u *unmarkedRecords) selectDays(refund refundSource) (days daySet) {
 }
 
 func (u *unmarkedRecords) forgetDay(day cell.Day) {
+	u.forgetOutboxDay(day)
 	for name, series := range u.Series {
 		series.ImportableDays.remove(day, day)
 		series.WatchableDays.remove(day, day)

@@ -22,6 +22,8 @@ const maxFutureTime = 24 * time.Hour
 type arrival struct {
 	clockReading
 	isHistory, isFromLane bool
+	// isProtocol1 is set if an outbox of 0.5.0 sends the batch.
+	isProtocol1 bool
 	// lacksLane is set if checkDirectPost has refused the batch.
 	lacksLane bool
 	// mayReuseID is the RejectedEntry.MayReuseID of a line that is submitted again.
@@ -66,6 +68,7 @@ func (e *engine) newArrival(member *batch, reading clockReading) *arrival {
 	}
 	if member.lane != nil {
 		arrived.windowEnd = minTime(arrived.windowEnd, member.lane.claimTime)
+		arrived.isProtocol1 = member.lane.header.Version < lane.Version
 	}
 	return arrived
 }
@@ -101,6 +104,9 @@ func (e *engine) applyConfirmation(arrived *arrival, member *batch, line *pos.Li
 
 // mayBeRepeated reports whether a relay sends the line in a replay or as a copy.
 func (a *arrival) mayBeRepeated() bool { return a.isFromRelay && (a.isHistory || a.isCopy) }
+
+// isFromOldOutbox reports whether an outbox of 0.5.0 has saved the line, which may have been upgraded since.
+func (a *arrival) isFromOldOutbox() bool { return a.isProtocol1 || a.confirmation.IsEstimate }
 
 func (a *arrival) hasConfirmation() bool { return a.confirmation.Time != 0 }
 

@@ -132,7 +132,7 @@ func (e *engine) countWatchedCopies(day cell.Day) (int, error) {
 // chance, and a single pair would give the hour of a basket.
 func (e *engine) checkWatchedCopies(day cell.Day) error {
 	origins := e.state.Origins[day].Origins
-	if origins&originWatcher == 0 || origins&(originTill|originUnmarked) == 0 {
+	if origins&originWatcher == 0 || origins&(originTill|originUnmarked|originOldOutbox) == 0 {
 		return nil
 	}
 	count, err := e.countWatchedCopies(day)

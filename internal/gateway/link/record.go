@@ -37,7 +37,7 @@ const (
 	undoFlag          = 0x80
 )
 
-const importMark, watcherMark = 0, 1
+const importMark, watcherMark, oldOutboxMark = 0, 1, 2
 
 // IsTransaction reports whether a log record with the first byte k is a Record.
 func (k Kind) IsTransaction() bool {
@@ -57,6 +57,8 @@ type Record struct {
 	// HasDerivedID marks a transaction whose id an import has derived, and IsWatched one whose id a watcher has. Only a
 	// derived record has a target, so they are encoded as the targets importMark and watcherMark.
 	HasDerivedID, IsWatched bool
+	// IsFromOldOutbox marks one whose id a watcher of 0.5.0 can have derived. It is encoded as oldOutboxMark.
+	IsFromOldOutbox bool
 	// SuffixBytes is the length of the suffix that id got when it was resubmitted as a conflict, or 0.
 	SuffixBytes int
 	// LinksAllLines is set in a return since state version 4. Before, a line whose category the sale lacks was booked at
@@ -96,6 +98,8 @@ func (r *Record) Encode(output []byte) []byte {
 		target, hasTarget = importMark, true
 	} else if !r.IsDerived() && r.IsWatched {
 		target, hasTarget = watcherMark, true
+	} else if !r.IsDerived() && r.IsFromOldOutbox {
+		target, hasTarget = oldOutboxMark, true
 	}
 	output = append(output, byte(r.Kind)|selectFlag(r.IsCopy, copyFlag)|selectFlag(r.LinksAllLines, linksAllLinesFlag)|
 		selectFlag(r.SuffixBytes > 0, renamedFlag)|selectFlag(r.IsUndo, undoFlag)|
@@ -142,9 +146,10 @@ func (r *Record) Decode(position txlog.Position, payload []byte) error {
 	if flags&targetFlag != 0 {
 		r.TargetSequence = decoder.ReadUvarint()
 	}
-	r.HasDerivedID, r.IsWatched = false, false
+	r.HasDerivedID, r.IsWatched, r.IsFromOldOutbox = false, false, false
 	if flags&targetFlag != 0 && !r.IsDerived() {
-		r.HasDerivedID, r.IsWatched, r.TargetSequence = r.TargetSequence == importMark, r.TargetSequence == watcherMark, 0
+		r.HasDerivedID, r.IsWatched = r.TargetSequence == importMark, r.TargetSequence == watcherMark
+		r.IsFromOldOutbox, r.TargetSequence = r.TargetSequence == oldOutboxMark, 0
 	}
 	r.nextPosition = txlog.GetNextPosition(position, payload)
 	r.Shopper, r.Time = basket.Shopper(decoder.ReadUint64()), decoder.ReadVarint()

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/lane"
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+// newStoreWithOldOutbox has day 1 from an outbox of 0.5.0, which is upgraded on day 2. If isDelivered is false, that
+// precedes the delivery.
+func newStoreWithOldOutbox(t *testing.T, idFormat string, isDelivered bool) *laneStore {
+	s := newLaneStore(t)
+	s.a.lines, s.a.isOfProtocol1 = newReceipts(idFormat), isDelivered
+	for index := 0; index < len(s.a.lines) && !isDelivered; index++ {
+		s.a.confirmations = append(s.a.confirmations, lane.Confirmation{IsEstimate: true})
+	}
+	s.reportUntil(oneDay+3*time.Hour, s.a, s.b)
+	s.a.isOfProtocol1, s.a.confirmations = false, nil
+	s.reportUntil(2*oneDay+2*time.Hour, s.a, s.b)
+	return s
+}
+
+func TestDatedIDsOfAnOldOutboxAreAWatchersOnceOneContinuesThem(t *testing.T) {
+	refundTime := 2*oneDay + time.Hour
+	newDatedReturn := func(idFormat string) simulate.Transaction {
+		return newReturn(formatReceiptID(idFormat, 2, 1), formatReceiptID("7-%s-%d", 1, 999), refundTime, 100)
+	}
+	for name, example := range map[string]struct {
+		idFormat  string
+		refund    simulate.Transaction
+		isWatched bool
+		expected  []int
+	}{
+		"the same watcher":          {derivedIDFormat, newDatedReturn(derivedIDFormat), true, nil},
+		"a watcher of another lane": {derivedIDFormat, newDatedReturn("4-%s-%d"), true, []int{1, 2}},
+		"a watcher after a till":    {tillIDFormat, newDatedReturn(derivedIDFormat), true, []int{1, 2}},
+		"the same till":             {derivedIDFormat, newDatedReturn(derivedIDFormat), false, nil},
+		"the same till with zeros":  {derivedIDFormat, newDatedReturn("3-%s-%04d"), false, nil},
+		"a till with other ids":     {derivedIDFormat, newReturn("return", "T0010", refundTime, 100), false, []int{1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, isDelivered := range []bool{true, false} {
+				s := newStoreWithOldOutbox(t, example.idFormat, isDelivered)
+				if example.isWatched {
+					s.a.watchedID = example.refund.ID
+				}
+				s.sendThrough(s.a, example.refund)
+				s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+				s.reportUntil(3*oneDay+8*time.Hour, s.a, s.b)
+				s.settle()
+				var flagged []int
+				for offset := range 3 {
+					if s.engine.state.listUnlinkedDays().contains(getTestDay(offset)) {
+						flagged = append(flagged, offset)
+					}
+				}
+				if !slices.Equal(flagged, example.expected) {
+					t.Errorf("the days %d have an unlinked refund, expected %d", flagged, example.expected)
+				}
+			}
+		})
+	}
+}
