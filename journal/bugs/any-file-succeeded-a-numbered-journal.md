@@ -17,3 +17,5 @@
 **Its cost.** Without lanes, `shift10` and a name with a short random id need a successor by hand, so three test cases of that kind now have lanes. Two tills without lanes whose names differ only in a long number still pass for one: refusing that would also refuse every timestamp. `watch.TestJournalOfATillWithAnotherLongNumberIsNoSuccessor` is marked.
 
 **Tests.** `watch.TestOnlyAFileOfItsSeriesSucceedsAMissingJournal`, `watch.TestOnlyAFileWithItsLaneSucceedsAMissingJournal`, `watch.TestNewJournalOfAnotherNumberedTillIsNoSuccessor`.
+
+**Open.** A second reader (a model) restored the three cases without lanes, as the marked `watch.TestFileWithAShortNumberOrIDSucceedsAMissingJournalWithoutLanes`.

@@ -13,3 +13,5 @@
 **Cost.** A field that 0.5.0 ignores, with the latest 200 days. A gateway that dies within a poll of the failure, or whose disk hangs, is down like any other: a direct post to it leaves no trace.
 
 **Tests.** `gateway.TestTakeoverFromAFailingDiskFlagsAFailedDirectPost` now has the standby's poll, without which no message left the lost gateway. `standby.TestFailedDaysOutlastTheProcessThatFailed`, `gateway.TestRandomDirectPostsFlagEachDayThatTheyChange`.
+
+**Open.** A second reader (a model) restored the input without a poll, as the marked `gateway.TestTakeoverBeforeThePeersPollFlagsAFailedDirectPost`.

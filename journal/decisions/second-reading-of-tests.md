@@ -64,3 +64,49 @@ Another reader (a model) read the first one's changes for [the limits](inherent-
 
 That reader also read the changes from f149b4ce to e90a318b in group sums, scans, sub-queries, coverage, the change feed's buffers and tables, the gateway, its uplink and the relay, and found no other defect.
 That was a reading, with no fault run. It left out the packages and the sign-in protocol. In the table of sign-outs and store lists it found [an older bug](single-sign-on.md#sign-out), and fixed it. The two fixes above have had no second reader.
+
+## The last changes for 0.6.0
+
+This continues [the reading up to 872e0a20](second-reading-of-final-tests-for-0.6.0.md). I am a second reader (a model), and wrote none of the changes. The last commit that I read is e69db4cd.
+I ran the gateway's tests of 872e0a20 with `-short` and their old harness against the new code, and each old body that a row calls passing or failing. Other verdicts are from reading.
+
+### An open bug lost its test
+
+Each old input still fails, and is now a marked test with a row in the README.
+
+| Change | What still fails | Marked test |
+|---|---|---|
+| e46980c69 adds the standby's poll to the test of a failed direct post. | Without a poll, the sale's day is exact without the return. | `gateway.TestTakeoverBeforeThePeersPollFlagsAFailedDirectPost` |
+| e629dc9b3 keeps the outboxes' verdicts in the test of totals after a resolved rejection. | Without them the sale counts twice on a flagged day, and the totals never agree. | `gateway.TestTotalsVerifyTheDayOfAResolvedRejectionWithoutVerdicts` |
+| 6f2bd2e1d lists the other store in the tests of exports, and deletes that of a chain's journal. | Unlisted, the days are flagged although nothing is lost. That was one order of rows, and is now every order. The flag is the safe choice. | `watch.TestExportWithAnUnlistedStoreIsCovered` |
+| 7425e2dc0 gives lanes to three successors of a missing journal. | Without lanes, each later day is a false gap. All three passed before. | `watch.TestFileWithAShortNumberOrIDSucceedsAMissingJournalWithoutLanes` |
+
+### Lighter, and justified
+
+| Change | Reason |
+|---|---|
+| Two tests of dates within ids have a second day. | The old inputs flag the whole window, since one day's ids can be a counter. The marked `TestDateWithinTheFirstUnknownIDNarrowsTheFlaggedDays` has that false flag. |
+| `TestReplayWithoutEstimatesFlagsAResolvedRejection` and `TestWindowRaisedBeforeTheUpgradeMovesNoRefund` simulate the upgrade. | The old bodies fail, but their gateway had this release's state without its marks or edits, which 0.5.0 cannot leave. The new ones require the flags, and the remaining cases are marked. |
+| `TestCloseWaitsForTheLastReceipts` closes a day that has ended. | The old body fails, since it required the bug: a close that the gateway refuses cut a receipt. Both assertions remain. |
+| The revocation tests write the reserved name, and one is removed. | Its input now equals the test's for 0.5.0. Two old bodies fail, because other users must then sign in again. The manual and the changelog say so. |
+| A resubmission is repeated in two tests and the model of doubts. | The server repeats it too, and a refusal saves nothing. The model's oracle still judges the day. |
+| `TestStoreThatInitRemovesAfterALossIsExpected` fixes the order of two events. | The omitted order gives an intended refusal. No test of this scenario pins it. |
+| The survivor's test waits for the fixture's timeout, not 3 s. | The old body passes. The new one adds a restart and a second loss. |
+| `TestLateUploadEndsAnAdoptedSilenceOnlyIfItFillsIt` is marked again. | Its fix ended a true gap, and was undone. It has a row. |
+
+### As strict
+
+| Change | Reason |
+|---|---|
+| `TestFormerReplicaReplacesNoHistoryOfANewGateway` is merged with the marked test. | All three scripts now require the right answer instead of a refusal. |
+| The fault checker ignores `history_id` when it compares states. | The field is new and comes from the grant. Every earlier field is still compared. |
+| The gateway's harness names protocol 2, and a sign-off for a claim ahead of the clock. | Protocol 1 implied that sign-off. The old harness shows no failure beyond those above and the marked ones. |
+| The tests of a renamed lane, a rotated copy, an early close, a copy of a copy, a deleted return and an open day's rejection have other inputs. | Each old body passes. |
+| The random takeovers have late voids, and the watcher's histories new steps. | The old takeover model and its pinned seeds pass. The histories have fewer gaps that could hide a loss. |
+
+### Not stated in the commit's message
+
+- 45dd07b8c lifts the survivor's timeout of 3 s.
+- fb4b68448 drops the longer delay from the test of a pending receipt, and puts a restart before the renamed lane's return. dd32c572a puts one before the rotated copy.
+- 6f2bd2e1d also lists the other store in `TestChangedStoreValueInAJournalOfTheWholeChainIsNoticed`, and makes a file that is ordered by store wait for the mapping.
+- e629dc9b3 gives the marked `TestReplayFlagsAResolvedRejectionOfAnOpenDay` another input, which is harder.

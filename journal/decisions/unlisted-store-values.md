@@ -23,3 +23,5 @@ A watched record is skipped without a flag only if the mapping's `stores` lists 
 ## Cost
 
 A mapping of 0.5.0 for a file of several stores still records this store's sales, but their days are flagged until it lists the others. So is each day after another store joins that file. 0.5.0 accepts the longer list, so it can precede the upgrade. Files of one store, the usual input, need no edit.
+
+The marked `watch.TestExportWithAnUnlistedStoreIsCovered` shows that false flag.
