@@ -24,3 +24,10 @@ func DeletesDay(delta *wire.Delta, manifest *wire.Manifest) bool {
 		return block.Replace && len(block.Cells) == 0 && slices.Contains(manifest.GetDays(), block.Day)
 	})
 }
+
+// AddsDay reports whether delta, the reply to manifest, has cells for a day that manifest lacks.
+func AddsDay(delta *wire.Delta, manifest *wire.Manifest) bool {
+	return slices.ContainsFunc(delta.Blocks, func(block *wire.Block) bool {
+		return len(block.Cells) != 0 && !slices.Contains(manifest.GetDays(), block.Day)
+	})
+}

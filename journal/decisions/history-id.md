@@ -19,13 +19,13 @@ To a replica it looked like the first write of a restarted gateway: another writ
 If a member has another id, and neither a ready member nor a majority has the state's, it is taken only under the promise of a [majority loss](majority-loss.md). Its holder does not become ready before that, and it fences no gateway.
 A member's head cannot move backward, so the old disk's state wins, and the gateway's next claim flags the difference.
 
-A former replica is in no quorum, so its state can be refused instead. That needs two different ids that are not 0, a majority with a current state, and a start of recording that is no later. Otherwise the promise applies.
+A former replica is in no quorum, so its state can be refused instead. That needs two different ids that are not 0, a majority with a current state, a start of recording that is no later, and [cells for each of its days](../bugs/refused-former-copy-is-deleted.md). Otherwise the promise applies.
 
 ## Costs
 
 - 10 bytes in each push and summary, and 9 in each entry of a status.
 - Two ids also arise if a store's first write is never acked, or if a gateway of 0.5.0, which writes 0, follows a later one. If the only holders of the newer state then restart, the store waits for its gateway. That caused no promise in 1,000 seeds of `simulation.TestPromisesHoldUnderFaults`, which has no gateway of 0.5.0.
-- A refused former replica keeps its shard until the members' head passes its own, as at the gateway's next start.
+- A former replica keeps its shard for as long as a store that is not purged has another id there.
 
 ## Not covered
 

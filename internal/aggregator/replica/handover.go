@@ -12,7 +12,8 @@ import (
 // catalog proves that a shard's replicas hold its data.
 //
 // Invariant H1: a former replica keeps a shard until a majority of its replicas, ready, has reported states at least as
-// new. Invariant H2: a replica does not recover while a former one reports a newer state, and fetches that state. By
+// new, and of no other history (R9).
+// Invariant H2: a replica does not recover while a former one reports a newer state, and fetches that state. By
 // R5, all former replicas but one have reported before replicas recover without a witness.
 //
 // See journal/decisions/shard-handover.md.
@@ -50,6 +51,7 @@ type formerState struct {
 	head          crdt.Head
 	promisedEpoch uint64
 	skippedFrom   uint64
+	historyID     uint64
 	// isRejected means that R4 or R9 forbids the state.
 	isRejected bool
 }
@@ -64,7 +66,7 @@ func (n *Node) loadFormerShards() {
 		if summary, promise := n.Disk.GetRecord(store.Code); summary != nil {
 			entries[store.Shard] = append(entries[store.Shard], &wire.Entry{
 				Store: store.Code, Epoch: summary.Epoch, Version: summary.Version, PromisedEpoch: promise.Epoch,
-				SkippedFrom: n.formerSkipDigests[store.Code],
+				SkippedFrom: n.formerSkipDigests[store.Code], HistoryId: summary.HistoryId,
 			})
 		}
 	}
@@ -186,8 +188,9 @@ func (n *Node) setFormerStates(p *peer, entries []*wire.Entry) (changed []*store
 	for _, e := range entries {
 		if s := n.getStore(e.Store); s != nil {
 			head := crdt.Head{Epoch: e.Epoch, Version: e.Version}
-			s.formers = append(s.formers,
-				formerState{peer: p, head: head, promisedEpoch: e.PromisedEpoch, skippedFrom: e.SkippedFrom})
+			s.formers = append(s.formers, formerState{
+				peer: p, head: head, promisedEpoch: e.PromisedEpoch, skippedFrom: e.SkippedFrom, historyID: e.HistoryId,
+			})
 			p.uncopiedCounts[s.shard.code]++
 			changed = append(changed, s)
 		}
@@ -209,10 +212,12 @@ func (n *Node) reloadFormerStates(s *store) {
 	}
 }
 
-// trackCopies removes the former states that s includes.
-func (s *store) trackCopies() {
+// trackCopies removes the former states that s includes. A higher head does not include a state of another history,
+// which can be the only copy of acked sales.
+func (n *Node) trackCopies(s *store) {
 	s.formers = slices.DeleteFunc(s.formers, func(former formerState) bool {
-		isCopied := s.local.isReady && !s.local.head.Less(former.head)
+		isCopied := s.local.isReady && !s.local.head.Less(former.head) &&
+			(!s.hasOtherHistory(former.historyID) || n.catalog.Stores[s.code].Retirement.IsPurged)
 		if isCopied {
 			former.peer.uncopiedCounts[s.shard.code]--
 		}

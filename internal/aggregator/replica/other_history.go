@@ -5,6 +5,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // A new gateway on empty replicas reuses epochs, so a state from before that loss can have the higher head. Only
@@ -36,14 +37,32 @@ func (n *Node) isBehindOtherHistory(s *store) bool {
 	})
 }
 
+// hasOtherHistory reports whether the local state is known not to be of historyID.
+func (s *store) hasOtherHistory(historyID uint64) bool {
+	return historyID != 0 && s.local.historyID != 0 && historyID != s.local.historyID
+}
+
+// isBehindFormerHistory reports whether s must fetch a former state of another history.
+func (s *store) isBehindFormerHistory() bool {
+	return slices.ContainsFunc(s.formers, func(former formerState) bool {
+		return s.needsFormerState(former) && s.hasOtherHistory(former.historyID)
+	})
+}
+
+// hasEachDay reports whether the local state starts no later than that of delta, and has cells for each of its days.
+// Only the reply to a manifest, which has FromVersion 0, can show that.
+func (s *store) hasEachDay(delta *wire.Delta) bool {
+	since, ownSince := delta.GetSummary().GetRecordingSince(), s.summary.GetRecordingSince()
+	startsNoLater := ownSince == since || ownSince != 0 && ownSince < since
+	return startsNoLater && s.formerManifest != nil && delta.FromVersion == 0 && !crdt.AddsDay(delta, s.formerManifest)
+}
+
 // rejectFormerHistory reports whether the local state stays in place of a repair that no member has, and records
-// its head if so. That needs a majority with another history, which starts no later and so has a figure or a flag for
-// each day of the repair. The former replica keeps its copy until the members' head passes it (H1).
+// its head if so. That needs a majority with another history, which has each day of the repair. The former replica
+// keeps its copy (H1).
 func (n *Node) rejectFormerHistory(s *store, queued queuedDelta) bool {
 	summary := queued.delta.GetSummary()
-	historyID, since, ownSince := summary.GetHistoryId(), summary.GetRecordingSince(), s.summary.GetRecordingSince()
-	startsNoLater := ownSince == since || ownSince != 0 && ownSince < since
-	if !queued.isRepair || historyID == 0 || s.local.historyID == 0 || historyID == s.local.historyID || !startsNoLater {
+	if !queued.isRepair || !s.hasOtherHistory(summary.GetHistoryId()) || !s.hasEachDay(queued.delta) {
 		return false
 	}
 	holders := n.selectCurrent(s) & s.selectEntries(func(e *entry) bool { return e.historyID == s.local.historyID })
@@ -52,6 +71,8 @@ func (n *Node) rejectFormerHistory(s *store, queued queuedDelta) bool {
 		!s.shard.hasMajorityOfBoth(holders) {
 		return false
 	}
+	n.Logger.Warn("ignoring a former replica's state of another history; that replica keeps the shard",
+		"store", n.catalog.Stores[s.code].ID, "epoch", head.Epoch, "version", head.Version)
 	s.rejectFormerStates(head)
 	return true
 }

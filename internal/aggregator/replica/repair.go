@@ -106,7 +106,7 @@ func (n *Node) startFetch(s *store) {
 	n.fetching = append(n.fetching, s)
 	n.counters.Fetches++
 
-	source := s.fetchPeer
+	source, comparesDays := s.fetchPeer, s.isBehindFormerHistory()
 	fetch := &wire.Fetch{Store: s.code, FromEpoch: s.local.head.Epoch, FromVersion: s.local.head.Version}
 	sendFetch := func(manifest *wire.Manifest, err error) {
 		if err != nil { // The fetch is retried at its timeout.
@@ -117,10 +117,13 @@ func (n *Node) startFetch(s *store) {
 		if manifest != nil && s.holdsBackup() {
 			s.backupManifest = manifest
 		}
+		if comparesDays {
+			s.formerManifest = manifest
+		}
 		n.sendToPeer(source, wire.PriorityLive, &wire.PeerMessage{Body: &wire.PeerMessage_Fetch{Fetch: fetch}})
 	}
 	// A damaged store has no summary, but keeps its intact days.
-	if s.isDiverged || s.summary == nil || s.needsBackupManifest() {
+	if s.isDiverged || s.summary == nil || s.needsBackupManifest() || comparesDays {
 		n.Disk.ReadManifest(s.code, sendFetch)
 	} else {
 		sendFetch(nil, nil)

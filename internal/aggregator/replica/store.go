@@ -72,6 +72,8 @@ type store struct {
 	repairDeadline   time.Duration // Of repairTimeout; 0 while the store is not behind.
 	isFetchHedged    bool
 	isDiverged       bool
+	// formerManifest is the local manifest that the last fetch for a former state of another history has sent, or nil.
+	formerManifest *wire.Manifest
 	// isMarkRejected keeps adoptFinalMark from repeating a delta that the join has rejected.
 	isMarkRejected bool
 	// lossProbeID is the first probe sent after a majority loss was suspected, or 0.
@@ -147,7 +149,7 @@ func (n *Node) advanceStore(s *store) {
 	}
 	n.scheduleFetch(s)
 	s.trackFork()
-	s.trackCopies()
+	n.trackCopies(s)
 	if !s.local.isReady || s.mustRetryWrite || s.isBehind() || s.isBehindFormer() {
 		n.scheduleMaintenance(s)
 	}

@@ -4,11 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 )
 
 // newWorldAfterTotalLoss has a new gateway's version 1 on b, c and d. The former replica a is down, with version 3.
-func newWorldAfterTotalLoss(t *testing.T) *world {
+// releaseVersion creates version 1.
+func newWorldAfterTotalLoss(t *testing.T, releaseVersion func(*world)) *world {
 	t.Helper()
 	w := newScriptedWorld(getCatalogs()[3])
 	w.runScript("kill g0; start g0; release g0; wait 2s; release g0; wait 2s; backup a")
@@ -17,9 +19,44 @@ func newWorldAfterTotalLoss(t *testing.T) *world {
 	w.loseMajority()
 	w.forgetHistory()
 	w.gateways[0].disk = w.newEmptySource(0)
-	w.runScript("start b c d; wait 5s; start g0; release g0; wait 5s")
+	w.runScript("start b c d; wait 5s; start g0")
+	releaseVersion(w)
+	w.runScript("wait 5s")
 	w.requireDescription(t, "b: holds 1, answers 1")
 	return w
+}
+
+func releaseAllDays(w *world) { w.runScript("release g0") }
+
+func releaseFirstDay(w *world) {
+	resent := cell.Cell{
+		Key:    cell.Key{Day: cell.GetDay(startTime)},
+		Values: cell.Values{cell.SalesCents: 100, cell.Baskets: 10, cell.Shoppers: 10},
+	}
+	w.gateways[0].disk.(cellSource).cells.Release([]cell.Cell{resent}, startTime.Unix())
+	w.gateways[0].sendNextRequest()
+}
+
+// The new gateway has only the first of the former replica's four days, so both histories start together.
+func TestFormerStateWithAMissingDayIsNotRefused(t *testing.T) {
+	w := newWorldAfterTotalLoss(t, releaseFirstDay)
+	w.runScript("kill g0; start a; wait 20s")
+	w.requireDescription(t, "b: holds 3, answers nothing", "c: holds 3, answers nothing", "d: holds 3, answers nothing")
+}
+
+// The members adopt the former replica's promise, so the new gateway's next write has the higher head.
+func TestRefusedFormerStateIsNotDeleted(t *testing.T) {
+	w := newWorldAfterTotalLoss(t, releaseAllDays)
+	former := w.getAggregator("a")
+	for _, script := range []string{"start a; wait 5s; release g0", "kill a b c d; start a b c d"} {
+		w.runScript(script + "; wait 30s")
+		if w.failure != nil || former.durable[0] == nil {
+			t.Fatalf("after %q: expected the earlier history on the former replica: %v", script, w.failure)
+		}
+		if !crdt.GetHead(former.durable[0]).Less(crdt.GetHead(w.getAggregator("b").durable[0])) {
+			t.Fatalf("after %q: expected a higher head on the members:\n%s", script, w.describeStore())
+		}
+	}
 }
 
 // The new gateway reuses epoch 1, so the former replica has the higher head. Neither history has a start of recording.
@@ -30,7 +67,7 @@ func TestFormerReplicaLeavesTheAckedStateOfANewGateway(t *testing.T) {
 		"one replica is first": "kill b c d; start a b; wait 10s; start c d",
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorldAfterTotalLoss(t)
+			w := newWorldAfterTotalLoss(t, releaseAllDays)
 			w.runScript("kill g0; " + script + "; wait 20s")
 			w.requireDescription(t, "b: holds 1, answers 1", "c: holds 1, answers 1", "d: holds 1, answers 1")
 			if w.getAggregator("a").durable[0] == nil {
