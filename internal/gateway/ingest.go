@@ -246,7 +246,8 @@ func (e *engine) ingestLine(
 	if isRejection(err) && (arrived.isFromLane || arrived.mayReuseID) {
 		idSuffix, err = e.judgeTakenID(&transaction, err, arrived)
 	}
-	if existing != nil && !hasDerivedID && !line.HasDerivedID && e.state.Unmarked.noteTillID(existing.ID) {
+	if existing != nil && !hasDerivedID && !line.HasDerivedID &&
+		e.state.Unmarked.noteTillID(existing.ID, e.getDay(existing.Time)) {
 		e.needsCheckpoint = true // The log has no record of a duplicate.
 	}
 	if existing != nil || err != nil {

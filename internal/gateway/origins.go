@@ -120,7 +120,7 @@ func (e *engine) noteOrigin(r *link.Record) {
 		if span := noted.getSpan(origin); span != nil {
 			span.addRecord(r)
 		} else if origin == originTill {
-			e.state.Unmarked.noteTillID(r.ID)
+			e.state.Unmarked.noteTillID(r.ID, day)
 		}
 		e.state.Unmarked.noteOutboxID(origin, r.ID, day)
 		if origin&anyImport != 0 {

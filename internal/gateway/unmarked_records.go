@@ -25,6 +25,8 @@ const (
 	datedSeriesSuffix = "-YYYYMMDD-"
 	// maxNumberStep allows for the receipts that take a number and are not sent.
 	maxNumberStep = 100
+	// maskedDate makes the numbers of all days comparable, and keeps them apart from those without a date.
+	maskedDate = "90000000"
 )
 
 // idSpelling is equal for the ids of one series.
@@ -80,9 +82,16 @@ type numberRange struct {
 	Last  uint64 `json:"last"`
 }
 
-// parseIDNumber fails for a number of over 63 bits.
-func parseIDNumber(id string) (_ numberRange, isValid bool) {
-	number, err := strconv.ParseUint("0"+getLastNumber(cmp.Or(mapping.GetBaseID(id), id)), 10, 63)
+// parseIDNumber returns the number in the id of a transaction of day, with maskedDate for its date, which is at most
+// one day away. It fails for a number of over 63 bits.
+func parseIDNumber(id string, day cell.Day) (_ numberRange, isValid bool) {
+	id = cmp.Or(mapping.GetBaseID(id), id)
+	for date := day - 1; date <= day+1 && len(getLastNumber(id)) > len(maskedDate); date++ {
+		for _, layout := range idDateLayouts {
+			id = strings.Replace(id, date.Time().Format(layout), maskedDate, 1)
+		}
+	}
+	number, err := strconv.ParseUint("0"+getLastNumber(id), 10, 63)
 	return numberRange{number, number}, err == nil
 }
 
@@ -126,8 +135,8 @@ func (u *unmarkedRecords) mayBeImported(r *link.Record, day cell.Day) bool {
 	return spelling.isDerivable && series != nil && series.ImportableDays.contains(day)
 }
 
-// noteTillID follows a till's transaction with id, new or repeated, and reports whether it has changed u.
-func (u *unmarkedRecords) noteTillID(id string) bool {
+// noteTillID follows a till's transaction of day with id, new or repeated, and reports whether it has changed u.
+func (u *unmarkedRecords) noteTillID(id string, day cell.Day) bool {
 	if len(u.Series) == 0 {
 		return false
 	}
@@ -135,7 +144,7 @@ func (u *unmarkedRecords) noteTillID(id string) bool {
 	if series == nil || len(series.LateNumbers) == 0 {
 		return false
 	}
-	number, isValid := parseIDNumber(id)
+	number, isValid := parseIDNumber(id, day)
 	return isValid && series.addTillNumbers(number)
 }
 
@@ -205,7 +214,7 @@ func (e *engine) classifyUnmarkedSeries(positions txlog.Range) (map[string]*unma
 			if hasArrivedLate(r) {
 				lateCounts[key]++
 			}
-			if number, isValid := parseIDNumber(r.ID); isValid && isLetteredSeries(key.series) {
+			if number, isValid := parseIDNumber(r.ID, key.day); isValid && isLetteredSeries(key.series) {
 				if known, isKnown := numbers[hasArrivedLate(r)][key]; isKnown {
 					number = numberRange{min(known.First, number.First), max(known.Last, number.Last)}
 				}
