@@ -109,16 +109,16 @@ func (l *rejectedList) addLostDays(days daySet) {
 func (e *engine) addLostRefunds(days daySet) {
 	for day := range days.iterateDays {
 		if e.hasLanes(day) {
-			e.addPossibleRefund(day, days, false)
+			e.addPossibleRefund(day, days)
 		}
 	}
 	e.addClearedRefunds(days)
 }
 
-// addDamagedRefunds follows damage to the entries behind the gaps of days. No replay brings their voids back.
+// addDamagedRefunds follows damage to the entries behind the gaps of days.
 func (e *engine) addDamagedRefunds(days daySet) {
 	for day := range days.iterateDays {
-		e.addPossibleRefund(day, days, true)
+		e.addPossibleRefund(day, days)
 	}
 	e.addClearedRefunds(days)
 }
@@ -130,20 +130,20 @@ func (e *engine) addClearedRefunds(gapDays daySet) {
 		clearedDays.addAll(inherited.Cleared)
 	}
 	for day := range clearedDays.iterateDays {
-		e.addPossibleRefund(day, gapDays, true)
+		e.addPossibleRefund(day, gapDays)
 	}
 }
 
 // addPossibleRefund makes the gapDays in the window before day wait for the control totals of day. A lost refund of day
-// can have its sale on one of them, whose own totals do not count it.
-func (e *engine) addPossibleRefund(day cell.Day, gapDays daySet, mayBeVoid bool) {
+// can have its sale on one of them, whose own totals do not count it. It can be a void that no lane replays.
+func (e *engine) addPossibleRefund(day cell.Day, gapDays daySet) {
 	changedDays := gapDays.intersect(daySet{{First: day - cell.Day(e.getWindowDaysOn(day)) - 1, Last: day}})
 	if len(changedDays) == 0 || changedDays[0].First == day {
 		return
 	}
 	refunds := e.rejected.EvictedRefunds[day]
 	refunds.Days.addAll(changedDays)
-	refunds.HasVoid = refunds.HasVoid || mayBeVoid
+	refunds.HasVoid = true
 	e.rejected.addUnverifiedDays(daySet{{First: day, Last: day}})
 	e.rejected.EvictedRefunds[day], e.rejected.needsSnapshot = refunds, true
 }

@@ -170,6 +170,7 @@ func TestTotalsOfASalesDayEndNoGapOfALostReportedReturn(t *testing.T) {
 	s.requireGaps("rejected_transactions 1..1, rejected_transactions 3..3")
 	s.sendThrough(s.a, newReturn("return", "a33h0m0s-0", 3*oneDay+10*time.Hour, 100))
 	s.closeWithTotals(3, 4000, 100, 40)
+	s.closeWithCount(3, 41) // The successor cannot know that the rejection was no void.
 	s.tradeDays(6, 6)
 	s.requireGaps("")
 }
