@@ -56,26 +56,33 @@ func (l *rejectedList) listDirectPost(entry *RejectedEntry) {
 func (e *engine) findUnlistedPostDays() (days daySet) {
 	for index := range e.rejected.Entries {
 		entry := &e.rejected.Entries[index]
-		if entry.isUnlistedPost() {
-			listed := *entry
-			listed.HidesNoAmount = false
-			listed.addDaysTo(&days)
-		} else if entry.HidesNoAmount || !entry.ConfirmedAt.IsZero() || !e.hasLanes(entry.Day) ||
-			entry.RejectedAt.Unix() < e.builder.releasedThrough {
-			continue
+		if entry.isUnlistedPost() ||
+			entry.ConfirmedAt.IsZero() && e.hasLanes(entry.Day) && entry.RejectedAt.Unix() >= e.builder.releasedThrough {
+			e.addUnlistedDays(entry, &days)
 		}
-		if !entry.lacksOriginalDay() {
-			continue
-		}
-		id := cmp.Or(entry.ReceiptID, entry.OriginalID)
-		changedDays, isRetained, err := e.findChangedDays(unappliedRefund{
-			sentID: id, savedID: id, isVoid: entry.ReceiptID != "",
-			earliestTime: e.getEarliestSaleTime(entry.RejectedAt.Unix()), latestTime: math.MaxInt64,
-		})
-		if err != nil || !isRetained && entry.isUnlistedPost() {
-			changedDays = e.listRevisableDays(entry.Day)
-		}
-		days.addAll(changedDays)
 	}
 	return days
+}
+
+// addUnlistedDays adds the days that only a release makes gaps of for entry.
+func (e *engine) addUnlistedDays(entry *RejectedEntry, days *daySet) {
+	if entry.isUnlistedPost() {
+		listed := *entry
+		listed.HidesNoAmount = false
+		listed.addDaysTo(days)
+	} else if entry.HidesNoAmount {
+		return
+	}
+	if !entry.lacksOriginalDay() {
+		return
+	}
+	id := cmp.Or(entry.ReceiptID, entry.OriginalID)
+	changedDays, isRetained, err := e.findChangedDays(unappliedRefund{
+		sentID: id, savedID: id, isVoid: entry.ReceiptID != "",
+		earliestTime: e.getEarliestSaleTime(entry.RejectedAt.Unix()), latestTime: math.MaxInt64,
+	})
+	if err != nil || !isRetained && entry.isUnlistedPost() {
+		changedDays = e.listRevisableDays(entry.Day)
+	}
+	days.addAll(changedDays)
 }

@@ -193,6 +193,7 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 	e.builder, e.ackedVersion = newSummaryBuilder(e.summary), max(e.ackedVersion, e.savedAckedVersion)
 	e.builder.withholding.addAll(e.loggedWithholding)
 	rejectedDays := &e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS]
+	rejectedDays.addAll(e.takeUnlistedDays())
 	newlyLost = slices.DeleteFunc(slices.Clone(e.state.LostRanges), func(lost txlog.Range) bool {
 		return slices.ContainsFunc(known, func(r txlog.Range) bool { return r.Start <= lost.Start && lost.End <= r.End })
 	})

@@ -46,6 +46,9 @@ type rejectedList struct {
 	voidsByOriginalID map[string][]int64
 	// unlistedPostDays is findUnlistedPostDays as of the last change.
 	unlistedPostDays daySet
+	// loggedSequence is the last that logUnlistedDays has read. replayedUnlisted has its records if the file is lost.
+	loggedSequence   int64
+	replayedUnlisted []unlistedDays
 	byteCount        int
 	changes          rejectedChanges
 	hasFile          bool
@@ -61,6 +64,8 @@ type rejectedChanges struct {
 	Conflicts []conflictTime `json:"conflicts,omitempty"`
 	// WithheldDays belongs to logWithheldDays.
 	WithheldDays daySet `json:"withheld_days,omitempty"`
+	// Unlisted belongs to logUnlistedDays.
+	Unlisted unlistedDays `json:"unlisted,omitzero"`
 }
 
 // listDays returns the days that may lack a rejected transaction.
@@ -314,6 +319,9 @@ func (e *engine) replayChanges(payload []byte, precedesCheckpoint bool) error {
 		if !l.hasFile {
 			l.addConflictTime(conflict)
 		}
+	}
+	if !l.hasFile && len(changes.Unlisted.Days) > 0 {
+		l.replayedUnlisted = append(l.replayedUnlisted, changes.Unlisted)
 	}
 	l.removeSequences(changes.Resolved)
 	if !precedesCheckpoint {

@@ -170,6 +170,7 @@ func (e *engine) listPossibleDays(stated pos.LenientTime, now time.Time, isHisto
 // flushRejections prepares the changes of the rejected list for the next commit, and updates its gaps.
 func (e *engine) flushRejections() {
 	if e.rejected.logChanges(e.log) {
+		e.logUnlistedDays()
 		e.listRejectedDays()
 	}
 }
