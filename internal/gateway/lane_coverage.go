@@ -23,6 +23,9 @@ type laneState struct {
 	CoveredDays daySet `json:"covered_days,omitempty"`
 	// LossTime is when this disk last learned that it may lack transactions, in Unix seconds, or 0.
 	LossTime int64 `json:"loss_time,omitempty"`
+	// DiscardedClaims has, by lane, the end of the claims that losses since the last adoption have discarded, in Unix
+	// seconds.
+	DiscardedClaims map[string]int64 `json:"discarded_claims,omitempty"`
 	// SettledDays were covered, exact and too old to change in the adopted version. Their replay is no new information.
 	SettledDays daySet     `json:"settled_days,omitempty"`
 	Edits       laneEdits  `json:"edits,omitzero"`
@@ -209,6 +212,12 @@ func (e *engine) discardLaneClaims() {
 	}
 	lanes.LossTime, e.needsCheckpoint = e.clock.readTime().getLatest().Unix(), true
 	for id, cursor := range lanes.Cursors {
+		if len(cursor.Spans) > 0 {
+			if lanes.DiscardedClaims == nil {
+				lanes.DiscardedClaims = map[string]int64{}
+			}
+			lanes.DiscardedClaims[id] = max(lanes.DiscardedClaims[id], cursor.GetThrough().Unix())
+		}
 		cursor.Spans = nil
 		lanes.Cursors[id] = cursor
 	}
@@ -219,6 +228,7 @@ func (e *engine) discardLaneClaims() {
 func (e *engine) adoptLaneCoverage(a adoption) {
 	lanes, adopted := &e.state.Lanes, newSummaryBuilder(a.base)
 	e.discardLaneClaims()
+	lanes.DiscardedClaims = nil // The adopted cells can have later lines.
 	e.adoptVerdicts(&adopted)
 	e.adoptUnmarkedDays(a.base)
 	e.limitClearing(adopted.gaps[wire.Gap_CLEARED], adopted.releasedThrough)

@@ -25,8 +25,9 @@ func (e *engine) mayLackDeletedLine(member *batch, line *pos.Line, arrived *arri
 	if isExpected && e.getDay(confirmedAt) <= day || confirmedAt < lanes.Cursors[origin].GetThrough().Unix() {
 		return false
 	}
-	// A loss has discarded the claims, and the replay that follows it repeats each earlier line.
-	isReplayOfLoss := confirmedAt <= lanes.LossTime && e.clock.now.Add(-e.getWindow()).Unix() < lanes.LossTime
+	// A loss has discarded the claims, and the replay that follows it repeats each line that they covered.
+	lastRepeatedTime := cmp.Or(lanes.DiscardedClaims[origin], lanes.LossTime)
+	isReplayOfLoss := confirmedAt <= lastRepeatedTime && e.clock.now.Add(-e.getWindow()).Unix() < lanes.LossTime
 	return (!isExpected || !isReplayOfLoss) && !lanes.Losses.DeletedIDs.hasID(line.ID, line.Time.Unix())
 }
 
