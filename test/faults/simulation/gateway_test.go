@@ -28,6 +28,9 @@ type gateway struct {
 	request    *wire.GatewayMessage // The last one sent.
 	deadline   time.Duration
 	manifest   *wire.Manifest // The last one received.
+
+	// editSummary, if set, changes the summary of each push.
+	editSummary func(*wire.Summary)
 }
 
 type connection struct {
@@ -134,6 +137,9 @@ func (g *gateway) sendNextRequest() {
 		return
 	}
 	if delta := request.GetPush(); delta != nil {
+		if g.editSummary != nil {
+			g.editSummary(delta.Summary)
+		}
 		g.world.recordPush(g, delta)
 	}
 	if request.GetClaim() != nil {
