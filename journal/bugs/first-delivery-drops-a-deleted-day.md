@@ -6,5 +6,5 @@
 - **Fix.** Such a line is a duplicate only if its origin has claimed a later time, or the deleted ids have it, or its origin is expected on that day and confirmed it by the day's end, or before a loss of this disk within the last window. Any other makes its day a `rejected_transactions` gap.
 - **Wrong guess.** The first rule trusted every line from before a loss, to spare a failback false gaps. An adoption forgets the deleted days and saves the whole replay, so it needs no exception.
 - **Cost.** A replay after a loss that keeps the deleted days, such as log damage, can make a false gap of a deleted day on which a lane sent outside its dates. No format changes.
-- **Left.** An expected lane's late sale of a covered day is still a duplicate if the lane is away for a window, and its replay then follows log damage within a window.
+- **Fixed later.** An expected lane's late sale was still a duplicate [after a loss without an adoption](replay-after-a-copy-drops-a-late-sale.md).
 - **Tests.** `gateway.TestFirstDeliveryOfADeletedDayIsAGap`, `TestFirstDeliveryOfADeletedDayIsAGapAfterATakeover`, `TestLateSaleOfACoveredAndDeletedDayIsAGapInAReplay` and `TestReplayOfAnEarlyLanesDeletedDayIsNoGap`.
