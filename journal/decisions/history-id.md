@@ -16,7 +16,7 @@ To a replica it looked like the first write of a restarted gateway: another writ
 
 ## Rule (R9)
 
-If a member has another id, and neither a ready member nor a majority has the state's, it is taken only under the promise of a [majority loss](majority-loss.md). Its holder does not become ready before that, and it fences no gateway.
+If a member has another id, and neither a ready member nor a majority has the state's, it is taken only under the promise of a [majority loss](majority-loss.md). Its holder does not become ready before that, and until then it [fences no gateway](../bugs/unready-old-disk-fences-a-new-gateway.md) of another history.
 A member's head cannot move backward, so the old disk's state wins, and the gateway's next claim flags the difference.
 
 A former replica is in no quorum, so its state can be refused instead. That needs two different ids that are not 0, a majority with a current state, a start of recording that is no later, and [cells for each of its days](../bugs/refused-former-copy-is-deleted.md). Otherwise the promise applies.

@@ -30,11 +30,15 @@ func (n *Node) isOtherHistory(s *store, historyID uint64) bool {
 	return s.selectOtherHistories(historyID) != 0 && s.areUnreadyMinority(n.selectHistoryHolders(s, historyID))
 }
 
-// isBehindOtherHistory reports whether R9 requires a promise for the state of a peer that is ahead.
-func (n *Node) isBehindOtherHistory(s *store) bool {
-	return slices.ContainsFunc(s.entries, func(e *entry) bool {
-		return s.local.head.Less(e.head) && n.isOtherHistory(s, e.historyID)
-	})
+// provesRival reports whether the state of e can fence the writer of pushed. Before its holder is ready, a state of
+// another history can be from an old disk.
+func (e *entry) provesRival(pushed *wire.Summary) bool {
+	return e.isReady || e.historyID == pushed.HistoryId
+}
+
+// hasSuccessorIn reports whether a member has a state of epoch that can fence the writer of pushed.
+func (s *store) hasSuccessorIn(epoch uint64, pushed *wire.Summary) bool {
+	return s.selectEntries(func(e *entry) bool { return e.head.Epoch == epoch && e.provesRival(pushed) }) != 0
 }
 
 // hasOtherHistory reports whether the local state is known not to be of historyID.

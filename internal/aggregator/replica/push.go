@@ -34,14 +34,16 @@ func (n *Node) advancePush(s *store, r *request) {
 	order := crdt.CheckOrder(s.local.head, delta)
 	switch {
 	// The two refusals come before the ack, which keeps C2: after a later promise, a claim may already have its answer.
-	// A restored state proves no other gateway, nor does one of another history. So the sender claims again, and compares
-	// that state with its own.
-	case written > head.Epoch && !crdt.IsRestored(written, promised) && !n.isBehindOtherHistory(s):
+	// A restored state proves no other gateway, nor does an unready replica's of another history. So the sender claims
+	// again, and compares that state with its own.
+	case written > head.Epoch && !crdt.IsRestored(written, promised) && s.hasSuccessorIn(written, delta.Summary):
 		n.fenceGateway(r, written, fmt.Sprintf("epoch %d has replaced epoch %d", written, head.Epoch))
 	case promised > head.Epoch:
 		n.refuseRequest(r.session, wire.Refusal_SUPERSEDED, fmt.Sprintf("epoch %d is promised to another gateway", promised))
 	case hasOtherWriter(s.summary, delta.Summary):
-		n.fenceGateway(r, head.Epoch, fmt.Sprintf("another gateway has written in epoch %d", head.Epoch))
+		if s.local.provesRival(delta.Summary) { // Otherwise the push waits for the recovery.
+			n.fenceGateway(r, head.Epoch, fmt.Sprintf("another gateway has written in epoch %d", head.Epoch))
+		}
 	case errors.Is(order, crdt.ErrStale):
 		// Invariant W3: a push is acked only when a ready quorum has announced it, in entries that promise no later epoch.
 		if s.shard.IsQuorum(s.selectAnnouncers(head) & s.selectReady()) {

@@ -61,19 +61,48 @@ func TestOldDiskOfAnEarlierHistoryFencesNoGateway(t *testing.T) {
 	w.loseMajority()
 	w.forgetHistory()
 	w.gateways[0].disk = w.newEmptySource(0)
-	releaseLaterHour := func() {
-		w.gateways[0].disk.(cellSource).cells.Release(nil, startTime.Add(time.Hour).Unix())
-		w.gateways[0].sendNextRequest()
-	}
 	w.runScript("start a b c; wait 5s; start g0")
-	releaseLaterHour()
+	releaseLaterHour(w)
 	w.runScript("wait 5s; restore c; start c")
 	for range 50 {
-		releaseLaterHour()
+		releaseLaterHour(w)
 		w.runScript("wait 2ms")
 	}
 	w.runScript("wait 30s")
 	if g := w.gateways[0]; w.failure != nil || g.protocol.IsFenced() || g.source.GetAckedVersion() < 51 {
 		t.Fatalf("expected an ack of each version: %v\n%s", w.failure, w.describeStore())
 	}
+}
+
+// The gateway pushes to the old disk's own node c, which cannot recover before a and b return.
+func TestUnreadyOldDiskFencesNoGateway(t *testing.T) {
+	for name, firstHistory := range map[string]string{
+		"higher epoch": "kill g0; start g0; release g0",
+		"equal epoch":  "release g0; wait 2s; release g0; wait 2s; release g0",
+		"lower head":   "release g0",
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newScriptedWorld(getCatalogs()[3])
+			w.runScript(firstHistory + "; wait 2s; backup c; kill g0; wipe a b c")
+			w.loseMajority()
+			w.forgetHistory()
+			w.gateways[0].disk = w.newEmptySource(0)
+			w.runScript("start a b c; wait 5s; start g0")
+			for range 2 {
+				releaseLaterHour(w)
+				w.runScript("wait 5s")
+			}
+			w.runScript("kill a b; restore c; start c; connect g0 c")
+			releaseLaterHour(w)
+			w.runScript("wait 10s; start a b; wait 1m")
+			if g := w.gateways[0]; w.failure != nil || g.protocol.IsFenced() || g.source.GetAckedVersion() < 3 {
+				t.Fatalf("expected an ack of each version: %v\n%s", w.failure, w.describeStore())
+			}
+		})
+	}
+}
+
+func releaseLaterHour(w *world) {
+	w.gateways[0].disk.(cellSource).cells.Release(nil, startTime.Add(time.Hour).Unix())
+	w.gateways[0].sendNextRequest()
 }
