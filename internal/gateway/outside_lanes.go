@@ -6,9 +6,12 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"strings"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/refusal"
@@ -112,12 +115,45 @@ func (e *engine) isMarkCopied(days daySet) bool {
 		e.areDoubtsCopied(func(saved doubts) bool { return len(days.subtract(saved.Outside)) == 0 })
 }
 
-// markResubmitted is markNewLines for the lines of resubmitted that are within the window. A replay rejects them again.
+// markResubmitted is markNewLines for the lines of resubmitted that may be saved. A replay rejects them again.
 func (e *engine) markResubmitted(resubmitted *batch) (isCopied bool, err error) {
 	arrived := e.newArrival(resubmitted, e.clock.readTime())
-	isMisdated := func(line pos.Line) bool { return arrived.checkWindow(line.Time) != nil }
-	_, isCopied, err = e.markNewLines(slices.DeleteFunc(slices.Clone(resubmitted.lines), isMisdated))
+	lines, receiptIDs := []pos.Line{}, map[string]bool{}
+	for _, line := range resubmitted.lines {
+		receiptID, _, _ := strings.Cut(line.ID, "/") // An original can have several parts.
+		receiptIDs[receiptID] = true
+	}
+	for _, line := range resubmitted.lines {
+		isWaiting, err := e.isVoidStillWaiting(e.rejected.getEntry(int64(line.Number)), arrived)
+		if err != nil {
+			return false, err
+		}
+		originalID, _, _ := strings.Cut(line.OriginalID, "/")
+		if arrived.checkWindow(line.Time) == nil && (!isWaiting || receiptIDs[originalID]) {
+			lines = append(lines, line)
+		}
+	}
+	_, isCopied, err = e.markNewLines(lines)
 	return isCopied, err
+}
+
+// isVoidStillWaiting reports whether entry is a waiting void that checkVoid rejects again for its unknown original.
+func (e *engine) isVoidStillWaiting(entry *RejectedEntry, arrived *arrival) (bool, error) {
+	if !entry.isWaitingVoid() {
+		return false, nil
+	}
+	var void link.Record
+	e.fillRecord(&void, entry.Transaction, nil, arrived.now)
+	void.HasDerivedID, void.IsWatched = entry.HasDerivedID, entry.IsWatched && !entry.HasDerivedID
+	originalID, err := e.findMeantOriginal(entry.Transaction, entry.Transaction.Time)
+	if err == nil {
+		void.OriginalID = originalID
+		err = e.checkVoid(&void)
+	}
+	if rejected, isRejected := errors.AsType[*Rejection](err); isRejected {
+		return rejected.lacksOriginal, nil
+	}
+	return false, err
 }
 
 // findUnexpectedDays returns the unmarked days with lanes on which member has a line that no expected lane replays.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 // resubmitAfterCopy repeats a resubmission once the outboxes have its mark, as the server does.
@@ -63,5 +65,18 @@ func TestResubmissionOfMisdatedLinesMarksNoDay(t *testing.T) {
 	report, err := s.Resubmit(ResubmitOptions{})
 	if days := s.engine.listOutsideDays(); err != nil || len(report.Rejected) != 1 || len(days) > 0 {
 		t.Errorf("Resubmit returns %+v, %v and marks %v, expected one rejection and no mark", report, err, days)
+	}
+}
+
+func TestResubmittedVoidMarksItsDayOnlyWithItsOriginal(t *testing.T) {
+	for originalID, expectsMark := range map[string]bool{"unknown": false, "direct": true} {
+		s := newSyncedLaneStore(t)
+		s.reportUntil(3*oneDay, s.a, s.b)
+		_, _ = s.Ingest(encodeLines(t, []simulate.Transaction{newSale("direct", directPostTime, 100)}), false)
+		s.sendThrough(s.a, newVoid("void", originalID, 2*oneDay+time.Hour))
+		s.resubmitAfterCopy(ResubmitOptions{})
+		if days := s.engine.listOutsideDays(); days.contains(getTestDay(2)) != expectsMark {
+			t.Errorf("a void of %q leaves the marks %v, expected day 2 among them: %t", originalID, days, expectsMark)
+		}
 	}
 }
