@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
 )
 
@@ -55,10 +56,26 @@ func (e *engine) isConfirmationClaimed(arrived *arrival) bool {
 	return e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
 }
 
-// noteChangedVerdict follows the saving of added. If this disk may have rejected it before, its day is unverified.
-// noteUnrepeatableRejection has marked each such day.
+// mayRepeatUnmarkedRejection reports whether a replay or a copy brings a line of day that 0.5.0 may have rejected on
+// this disk, which left no mark. An estimate can precede its confirmation, so a claim says nothing of a recent line.
+func (e *engine) mayRepeatUnmarkedRejection(day cell.Day, arrived *arrival) bool {
+	if arrived.estimatedTime == 0 || !arrived.isHistory && !arrived.isCopy || day > e.state.Lanes.UnmarkedThrough {
+		return false
+	}
+	second := time.Unix(arrived.estimatedTime, 0)
+	return arrived.now.Sub(second) > clockTolerance &&
+		e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
+}
+
+// noteChangedVerdict follows the saving of added. If this disk may have rejected it before, its day and that of a
+// return's sale are unverified. Since 0.5.0, noteUnrepeatableRejection marks the day of each such rejection.
 func (e *engine) noteChangedVerdict(member *batch, added *link.Record, arrived *arrival) {
-	if arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived) && e.hasOutsideSource(added.Day) {
-		member.lane.doubts.Unacked.add(added.Day, added.Day)
+	mayBeRejected := arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived) && e.hasOutsideSource(added.Day)
+	if !mayBeRejected && !e.mayRepeatUnmarkedRejection(added.Day, arrived) {
+		return
+	}
+	member.lane.doubts.Unacked.add(added.Day, added.Day)
+	if added.Kind == link.KindReturn && added.SaleDay != 0 {
+		member.lane.doubts.Unacked.add(added.SaleDay, added.SaleDay)
 	}
 }

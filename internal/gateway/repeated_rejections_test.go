@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
@@ -159,5 +160,29 @@ func TestResolvedVoidIsAppliedOnPurposeAndIsNoGapWithoutItsOriginal(t *testing.T
 		if count := s.engine.state.Received[getTestDay(3)].TransactionCount; count != 42 {
 			t.Errorf("day 3 has %d transactions with isResubmitted=%t, expected 42", count, isResubmitted)
 		}
+	}
+}
+
+// The gateway has no trace of the line, as after its rejection and resolution under 0.5.0.
+func TestCopyOfALineThatAnEarlierReleaseMayHaveRejectedFlagsItsDays(t *testing.T) {
+	const originalTime = 2*oneDay + 9*time.Hour
+	for _, test := range []struct {
+		line            simulate.Transaction
+		unmarkedThrough cell.Day
+		expectedDays    string
+	}{
+		{newSale("resolved", conflictSaleTime, 700), getTestDay(4), "3..3"},
+		{newReturn("resolved", "original", conflictSaleTime, 50), getTestDay(4), "2..3"},
+		{newSale("late", conflictSaleTime, 700), getTestDay(2), ""},
+	} {
+		s := newStoreBeforeConflicts(t)
+		s.relayTransactions(s.a, s.a, conflictSaleTime, newSale("original", originalTime, 700))
+		s.tradeAndSync(4, 4)
+		s.engine.state.Lanes.UnmarkedThrough = test.unmarkedThrough
+		s.confirmInRelay(s.b, s.a, conflictSaleTime, test.line)
+		s.b.confirmations[len(s.b.confirmations)-1].IsEstimate = true
+		s.sendThrough(s.b)
+		s.tradeAndSync(5, 5)
+		s.requireUnverifiedDays(test.expectedDays)
 	}
 }

@@ -1,0 +1,10 @@
+# A conflict that was resolved under 0.5.0 counted twice without a flag
+
+- **Found by** an independent tester (a model), on real processes.
+- **Symptom.** 15 conflicts were entered again and resolved under 0.5.0. After the upgrade and the deletion of their ids' owners, a relay restarted on an empty directory. The day was exact with 5000 cents, not 3500.
+- **Cause.** 0.5.0 kept no removed conflict and no mark, and its lines have only an estimated confirmation. [Both rules for repeated lines](repeated-delivery-saves-a-conflict.md) need one of those.
+- **Fix.** A replay or a copy that saves a line with an estimate makes its day unverified, if 0.5.0 may have judged that day and the origin's cursor covers the estimate. So it does for the day of a return's sale. A successor's first replay has no such cursor.
+- **Not built.** Dropping the line. An estimate can precede the confirmation, so the copy may be its only delivery.
+- **Cost.** The line still counts twice, under the flag. A valid line of 0.5.0 that is over 10 minutes late, and whose copy arrives first, flags its day too.
+- **Not covered.** A relay that still runs 0.5.0 sends no estimate, so this rule does not see its repeated lines.
+- **Test.** `gateway.TestCopyOfALineThatAnEarlierReleaseMayHaveRejectedFlagsItsDays`
