@@ -49,12 +49,27 @@ type conflictTime struct {
 	RejectedAt int64  `json:"rejected_at"`
 }
 
+// canCountTwice reports whether the entry is a conflict with amounts of its own. A void without lines has none.
+func (e *RejectedEntry) canCountTwice() bool {
+	return e.Code == CodeConflict && e.Transaction != nil && (!e.isVoid() || len(e.Transaction.Items) > 0)
+}
+
+// hashConflictID returns the key of a conflict in RemovedConflicts. That of a void includes originalID, so that neither
+// a void of id nor the correction of originalID matches it.
+func hashConflictID(id string, isVoid bool, originalID string) uint64 {
+	if isVoid {
+		return link.HashID(id + "\x00" + originalID)
+	}
+	return link.HashID(id)
+}
+
 func (e *RejectedEntry) getConflictTime() conflictTime {
-	return conflictTime{link.HashID(e.ID), e.Transaction.Time.Unix(), e.RejectedAt.Unix()}
+	idHash := hashConflictID(e.ID, e.isVoid(), e.Transaction.OriginalID)
+	return conflictTime{idHash, e.Transaction.Time.Unix(), e.RejectedAt.Unix()}
 }
 
 func (l *rejectedList) addRemovedConflict(entry *RejectedEntry) {
-	if entry.isVoidableConflict() {
+	if entry.canCountTwice() {
 		l.addConflictTime(entry.getConflictTime())
 	}
 }

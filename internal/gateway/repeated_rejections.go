@@ -14,10 +14,10 @@ import (
 // checkRepeatedConflict rejects added, whose id is free, if it was a conflict when its lane confirmed it. Retention has
 // since deleted the id's owner.
 func (e *engine) checkRepeatedConflict(added *link.Record, arrived *arrival) *Rejection {
-	if !arrived.isFromLane || added.SuffixBytes > 0 || added.Kind == link.KindVoid {
+	if !arrived.isFromLane || added.SuffixBytes > 0 || added.Kind == link.KindVoid && len(added.Lines) == 0 {
 		return nil
 	}
-	rejectedAt := e.rejected.findConflictRejectionTime(added.ID, added.Time)
+	rejectedAt := e.rejected.findConflictRejectionTime(added)
 	isRepeated := arrived.isHistory || arrived.isCopy
 	if arrived.hasConfirmation() {
 		isRepeated = arrived.confirmation.Time <= rejectedAt+int64(clockTolerance/time.Second)
@@ -29,21 +29,21 @@ func (e *engine) checkRepeatedConflict(added *link.Record, arrived *arrival) *Re
 		"resolve it if it was entered under another id, and otherwise resubmit it", added.ID)
 }
 
-// findConflictRejectionTime returns when a conflict of id that may be dated unixTime was rejected, in Unix seconds,
-// or 0.
-func (l *rejectedList) findConflictRejectionTime(id string, unixTime int64) (rejectedAt int64) {
+// findConflictRejectionTime returns when a conflict that may be added was rejected, in Unix seconds, or 0.
+func (l *rejectedList) findConflictRejectionTime(added *link.Record) (rejectedAt int64) {
 	if len(l.RemovedConflicts)+len(l.Entries) == 0 {
 		return 0
 	}
-	idHash := link.HashID(id)
+	idHash, unixTime := hashConflictID(added.ID, added.Kind == link.KindVoid, added.OriginalID), added.Time
 	if removed := l.RemovedConflicts[idHash]; slices.Contains(removed.Times, unixTime) {
 		rejectedAt = removed.RejectedAt
 	}
 	if shared, found := l.ConflictRanges[uint16(idHash)]; found && shared.First <= unixTime && unixTime <= shared.Last {
 		rejectedAt = max(rejectedAt, shared.RejectedAt)
 	}
-	for _, sequence := range l.sequencesByID[id] {
-		if entry := l.getEntry(sequence); entry.isVoidableConflict() && entry.Transaction.Time.Unix() == unixTime {
+	for _, sequence := range l.sequencesByID[added.ID] {
+		entry := l.getEntry(sequence)
+		if entry.canCountTwice() && entry.Transaction.Time.Unix() == unixTime && entry.getConflictTime().IDHash == idHash {
 			return max(rejectedAt, entry.RejectedAt.Unix())
 		}
 	}

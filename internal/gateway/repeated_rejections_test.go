@@ -186,3 +186,22 @@ func TestCopyOfALineThatAnEarlierReleaseMayHaveRejectedFlagsItsDays(t *testing.T
 		s.requireUnverifiedDays(test.expectedDays)
 	}
 }
+
+func TestRepeatedDeliverySavesNoVoidThatWasAConflict(t *testing.T) {
+	void := newVoidWithLines(firstLaneSaleID, "unknown", conflictSaleTime, 700)
+	for _, isResolved := range []bool{false, true} {
+		s := newStoreBeforeConflicts(t)
+		s.relayTransactions(s.a, s.a, conflictSaleTime, void, newReturn("again", "unknown", conflictSaleTime, 700))
+		if isResolved {
+			s.resolveRejections(void.ID)
+		}
+		s.tradeAndSync(4, 6)
+		s.requireDeleted(void.ID)
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		expectedGaps := s.formatGaps()
+		if report := s.relayTransactions(s.b, s.a, conflictSaleTime, void); report.Accepted != 0 {
+			t.Errorf("the report is %+v with isResolved=%t, expected accepted=0", report, isResolved)
+		}
+		s.requireGaps(expectedGaps)
+	}
+}
