@@ -14,40 +14,52 @@ import (
 // checkRepeatedConflict rejects added, whose id is free, if it was a conflict when its lane confirmed it. Retention has
 // since deleted the id's owner.
 func (e *engine) checkRepeatedConflict(added *link.Record, arrived *arrival) *Rejection {
-	if !arrived.isFromLane || added.SuffixBytes > 0 || added.Kind == link.KindVoid && len(added.Lines) == 0 {
-		return nil
-	}
-	rejectedAt := e.rejected.findConflictRejectionTime(added)
-	isRepeated := arrived.isHistory || arrived.isCopy
-	if arrived.hasConfirmation() {
-		isRepeated = arrived.confirmation.Time <= rejectedAt+int64(clockTolerance/time.Second)
-	}
-	if rejectedAt == 0 || !isRepeated {
+	isKnown, isPossible := e.matchRepeatedConflict(added, arrived)
+	if isClaimed := isPossible && arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived); !isKnown && !isClaimed {
 		return nil
 	}
 	return newRejection(CodeConflict, "id %q belonged to another transaction when a lane first delivered this one; "+
 		"resolve it if it was entered under another id, and otherwise resubmit it", added.ID)
 }
 
-// findConflictRejectionTime returns when a conflict that may be added was rejected, in Unix seconds, or 0.
-func (l *rejectedList) findConflictRejectionTime(added *link.Record) (rejectedAt int64) {
-	if len(l.RemovedConflicts)+len(l.Entries) == 0 {
-		return 0
+// matchRepeatedConflict reports whether a lane repeats a conflict with added. isPossible is set if only a conflictRange
+// says so, which matches the valid lines of other ids too.
+func (e *engine) matchRepeatedConflict(added *link.Record, arrived *arrival) (isKnown, isPossible bool) {
+	if !arrived.isFromLane || added.SuffixBytes > 0 || added.Kind == link.KindVoid && len(added.Lines) == 0 {
+		return false, false
+	}
+	isRepeated := func(rejectedAt int64) bool {
+		if arrived.hasConfirmation() {
+			return rejectedAt != 0 && arrived.confirmation.Time <= rejectedAt+int64(clockTolerance/time.Second)
+		}
+		return rejectedAt != 0 && (arrived.isHistory || arrived.isCopy)
+	}
+	ownTime, sharedTime := e.rejected.findConflictRejectionTimes(added)
+	return isRepeated(ownTime), isRepeated(sharedTime)
+}
+
+// findConflictRejectionTimes returns when a conflict that may be added was rejected, in Unix seconds, or 0. ownTime is
+// of a conflict with its id, and sharedTime of a conflictRange.
+func (l *rejectedList) findConflictRejectionTimes(added *link.Record) (ownTime, sharedTime int64) {
+	if len(l.RemovedConflicts)+len(l.ConflictRanges)+len(l.Entries) == 0 {
+		return 0, 0
 	}
 	idHash, unixTime := hashConflictID(added.ID, added.Kind == link.KindVoid, added.OriginalID), added.Time
-	if removed := l.RemovedConflicts[idHash]; slices.Contains(removed.Times, unixTime) {
-		rejectedAt = removed.RejectedAt
-	}
 	if shared, found := l.ConflictRanges[uint16(idHash)]; found && shared.First <= unixTime && unixTime <= shared.Last {
-		rejectedAt = max(rejectedAt, shared.RejectedAt)
+		sharedTime = shared.RejectedAt
+	}
+	if removed := l.RemovedConflicts[idHash]; slices.Contains(removed.Times, unixTime) {
+		ownTime = removed.RejectedAt
+	} else if len(removed.Times) == maxComparedConflictCount {
+		ownTime = sharedTime
 	}
 	for _, sequence := range l.sequencesByID[added.ID] {
 		entry := l.getEntry(sequence)
 		if entry.canCountTwice() && entry.Transaction.Time.Unix() == unixTime && entry.getConflictTime().IDHash == idHash {
-			return max(rejectedAt, entry.RejectedAt.Unix())
+			return max(ownTime, entry.RejectedAt.Unix()), sharedTime
 		}
 	}
-	return rejectedAt
+	return ownTime, sharedTime
 }
 
 // isConfirmationClaimed reports whether the cursor of the line's origin covers the second of its confirmation.
@@ -71,7 +83,8 @@ func (e *engine) mayRepeatUnmarkedRejection(day cell.Day, arrived *arrival) bool
 // return's sale are unverified. Since 0.5.0, noteUnrepeatableRejection marks the day of each such rejection.
 func (e *engine) noteChangedVerdict(member *batch, added *link.Record, arrived *arrival) {
 	mayBeRejected := arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived) && e.hasOutsideSource(added.Day)
-	if !mayBeRejected && !e.mayRepeatUnmarkedRejection(added.Day, arrived) {
+	_, mayBeConflict := e.matchRepeatedConflict(added, arrived)
+	if !mayBeRejected && !mayBeConflict && !e.mayRepeatUnmarkedRejection(added.Day, arrived) {
 		return
 	}
 	member.lane.doubts.Unacked.add(added.Day, added.Day)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -204,4 +205,17 @@ func TestRepeatedDeliverySavesNoVoidThatWasAConflict(t *testing.T) {
 		}
 		s.requireGaps(expectedGaps)
 	}
+}
+
+func TestLateLineInAConflictRangeOfOtherIDsIsSavedAndFlagged(t *testing.T) {
+	s, sale := newStoreBeforeConflicts(t), newSale("valid", conflictSaleTime, 700)
+	s.tradeAndSync(4, 4)
+	unixTime := testStart.Add(conflictSaleTime).Unix()
+	s.engine.rejected.RemovedConflicts[link.HashID("other")] = removedConflicts{[]int64{unixTime}, unixTime}
+	s.engine.rejected.ConflictRanges[uint16(link.HashID(sale.ID))] = conflictRange{unixTime - 60, unixTime + 60, unixTime}
+	if report := s.relayTransactions(s.b, s.b, conflictSaleTime, sale); report.Accepted != 1 {
+		t.Fatalf("the report is %+v, expected accepted=1", report)
+	}
+	s.tradeAndSync(5, 5)
+	s.requireUnverifiedDays("3..3")
 }
