@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"regexp"
 	"slices"
 
 	"github.com/storesum/storesum/internal/importer/csvfile"
@@ -19,14 +18,6 @@ const maxMalformedRowCount = 16
 
 // malformedRow replaces a line of CSV. The reader rejects it, with each receipt to which it can belong.
 var malformedRow = []byte(receipt.MalformedMark + "\n")
-
-// zeroedPattern matches the NUL bytes that a power loss leaves in place of CSV rows, and that an unmapped column would
-// hide. No row is shorter than 16 bytes. A till's padding ends its field, and is shorter than a disk sector.
-var zeroedPattern = regexp.MustCompile(`^\x00{16}|\x00{16}[^\x00,;\t|"\r\n]|\x00{512}`)
-
-func hasZeroedRows(line []byte) bool {
-	return bytes.IndexByte(line, 0) >= 0 && zeroedPattern.Match(line)
-}
 
 // journalRecord is a CSV row, a JSON line or a POSLog transaction.
 type journalRecord struct {
@@ -123,7 +114,7 @@ func parseCSVWindow(w *journalWindow, state JournalState, parse windowParser) (p
 	lines := splitLines(w.text[:p.end])
 	starts := listLineStarts(lines)
 	for index, line := range lines {
-		if hasZeroedRows(line) {
+		if csvfile.HasZeroedRows(line) {
 			lines[index] = malformedRow
 		}
 	}

@@ -82,6 +82,9 @@ func Read(s *receipt.Source) (err error) {
 	r.addJournalRow(receipt.Row{Line: r.headerLine, IsHeader: true})
 	for {
 		isHeader, err := r.readRow(&r.names)
+		if err == nil {
+			err = r.checkZeroedRows()
+		}
 		switch {
 		case errors.Is(err, io.EOF):
 			if err := r.checkLastRow(); err != nil {

@@ -1,0 +1,23 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestImportRefusesZeroedRowsOfACSVFile(t *testing.T) {
+	const start = "Item," + linkHeader + "Milk,1,1,2027-01-01 10:00:07,,milk,1,7.00,sale,,,\n"
+	const row = ",1,3,2027-01-01 10:10:07,,milk,1,7.00,sale,,,\n"
+	zeroed := strings.Repeat("\x00", 50)
+	for _, text := range []string{
+		zeroed + "Milk" + row, zeroed + row, "Mi" + zeroed + "Milk" + row, zeroed + start, zeroed,
+	} {
+		_, err := newTestStore(t, testCatalog).readFiles(linkMapping, start+text)
+		if err == nil || !strings.Contains(err.Error(), "line 3 has NUL bytes") {
+			t.Errorf("reading %q returned %v, expected a refusal of line 3", text, err)
+		}
+	}
+	for _, padded := range []string{"Milk" + zeroed + row, "\x00Milk" + row} {
+		newTestStore(t, testCatalog).withTrust().checkImport("1400", "", linkMapping, start+padded)
+	}
+}
