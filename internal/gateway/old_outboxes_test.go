@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
@@ -62,5 +63,53 @@ func TestDatedIDsOfAnOldOutboxAreAWatchersOnceOneContinuesThem(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRefundOfAnOldWatcherFlagsTheDayOfATillsSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 has no flag`) {
+		return
+	}
+	s := newLaneStore(t)
+	s.a.lines, s.b.isOfProtocol1 = newReceipts(tillIDFormat), true
+	s.reportUntil(2*oneDay+2*time.Hour, s.a, s.b)
+	s.sendThrough(s.b,
+		newReturn(formatReceiptID(derivedIDFormat, 2, 1), formatReceiptID(derivedIDFormat, 1, 10), 2*oneDay+time.Hour, 100))
+	s.reportUntil(3*oneDay+8*time.Hour, s.a, s.b)
+	s.settle()
+	if !s.engine.state.listUnlinkedDays().contains(getTestDay(1)) {
+		t.Error("day 1 has no flag, although a refund names its sale under another id")
+	}
+}
+
+func TestUnknownOriginalFlagsNoUndatedIDsOfTheSameWatcher(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is flagged`) {
+		return
+	}
+	const undatedFormat = "%.0s3-%d"
+	s := newStoreWithOldOutbox(t, undatedFormat, true)
+	s.a.watchedID = formatReceiptID(undatedFormat, 2, 21)
+	s.sendThrough(s.a, newReturn(s.a.watchedID, "7-999", 2*oneDay+time.Hour, 100))
+	s.reportUntil(3*oneDay+8*time.Hour, s.a, s.b)
+	s.settle()
+	if s.engine.state.listUnlinkedDays().contains(getTestDay(1)) {
+		t.Error("day 1 is flagged, although one watcher has derived all ids")
+	}
+}
+
+// An import of 0.5.0 that is past its first request sends history without derived_ids.
+func TestRefundFlagsTheDayOfAnOldImportThatSpansTheUpgrade(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 has no flag`) {
+		return
+	}
+	s := newTestStore(t)
+	s.advanceTo(2*oneDay + 2*time.Hour)
+	s.upgradeFromUnmarkedLog()
+	s.sendForCodes(true, newReceipts(derivedIDFormat)...)
+	s.send(newReturn("return", "T0010", 2*oneDay+time.Hour, 100))
+	s.advanceTo(3*oneDay + 8*time.Hour)
+	s.settle()
+	if !s.engine.state.listUnlinkedDays().contains(getTestDay(1)) {
+		t.Error("day 1 has no flag, although a refund names its sale under another id")
 	}
 }
