@@ -4,6 +4,7 @@ package gateway
 // those closes and marks, so an adoption derives them from the adopted version.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -30,6 +31,9 @@ func (e *engine) adoptEarlyCloses(base *wire.Summary) {
 	for day := firstWindowDay; day < currentDay; day++ {
 		if !adopted.withholding.contains(day) { // It lists each ended day that is open.
 			e.buffer.AddEarlyClose(day)
+		}
+		// It also lists a closed day with a pending refund, a late upload or a cleared gap. Only an open day has a reserve.
+		if !slices.ContainsFunc(base.ReservedHours, func(hourStart int64) bool { return e.getDay(hourStart) == day }) {
 			unforcedDays.add(day, day)
 		}
 	}

@@ -7,7 +7,7 @@
 **Cause.** `earlyClosedDays` and `followsEarlyClose` exist only in the fold snapshot. The successor adopts a day without a reserve, and its idle release forces the replayed or new sale.
 
 **Fix.** A version lists each ended day that is open. So an adoption closes the unlisted days that are still in their late windows, which its own versions then show to a second successor.
-Those days, and the earlier ones that the version lists as withheld or posted late, become `unforced_days`. The idle release forces neither their sales nor their corrections.
+Those days, and the earlier ones that the version lists as withheld or posted late, become `unforced_days`. The idle release forces neither their sales nor their corrections. So does [a listed day without a reserved hour](takeover-forgets-the-close-of-a-withheld-day.md).
 
 **Considered,** not built:
 
