@@ -43,6 +43,9 @@ func (o *Operator) RevokeUser(ctx context.Context, user string) error {
 			"and tokens are refused while the aggregators know no subject of this name; run the command again: %w",
 			user, listErr)
 	}
+	if err == nil && len(reply.Subjects) == 1 {
+		o.printLine("no aggregator knows a subject with the name %q; if that is a name, revoke her subject too", user)
+	}
 	return err
 }
 

@@ -23,6 +23,8 @@ import (
 )
 
 const (
+	// fileStem starts the names of the current file and of the rotated ones.
+	fileStem      = "requests-v1"
 	flushInterval = 200 * time.Millisecond
 	// The log takes at most maxFileCount times maxFileMebibytes.
 	maxFileMebibytes = 64
@@ -116,7 +118,7 @@ type Log struct {
 func NewLog(directory string, registerer prometheus.Registerer) *Log {
 	return &Log{
 		file: &lumberjack.Logger{
-			Filename: filepath.Join(directory, "requests-v1.jsonl"), MaxSize: maxFileMebibytes, MaxBackups: maxFileCount - 1,
+			Filename: filepath.Join(directory, fileStem+".jsonl"), MaxSize: maxFileMebibytes, MaxBackups: maxFileCount - 1,
 		},
 		recentQueries: map[[2]string]time.Time{}, tokenBytes: map[string]int{}, flushRequests: make(chan struct{}, 1),
 		droppedRecords: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
