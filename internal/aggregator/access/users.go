@@ -72,16 +72,22 @@ func newUserPrincipal(index *tokenIndex, identity *signin.Identity) *Principal {
 	}
 	revocations := slices.Concat(catalog.ListUserDigests(), catalog.RevokedUserDigests, index.revocations.Users)
 	listedDigest := digestNames(catalog, chain.ListedSubjects)[0]
+	// A revocation with listed subjects also completes each earlier one of the same name.
+	hasListedSubjects := func(revoked chain.UserRevocationDigest) bool {
+		return slices.ContainsFunc(revocations, func(later chain.UserRevocationDigest) bool {
+			return later.Digest == revoked.Digest && later.UnixNanoseconds >= revoked.UnixNanoseconds &&
+				slices.Contains(revocations, chain.UserRevocationDigest{Digest: listedDigest, UnixNanoseconds: later.UnixNanoseconds})
+		})
+	}
 	for _, revoked := range revocations {
 		revocationTime := time.Unix(0, revoked.UnixNanoseconds)
 		if revoked.Digest == listedDigest || identity.IssueTime.After(revocationTime) {
 			continue
 		}
 		principal.revokedNames = append(principal.revokedNames, revoked.Digest)
-		marker := chain.UserRevocationDigest{Digest: listedDigest, UnixNanoseconds: revoked.UnixNanoseconds}
 		// A token without iat precedes every revocation, so only its expiry can end the refusal of all users.
 		isPresumedLater := identity.IssueTime.IsZero() && identity.Expiry.Sub(revocationTime) > chain.MaxSessionLifetime
-		if !isPresumedLater && !slices.Contains(revocations, marker) {
+		if !isPresumedLater && !hasListedSubjects(revoked) {
 			principal.unlistedNames = append(principal.unlistedNames, revoked.Digest)
 		}
 	}
@@ -103,6 +109,15 @@ func newRevokedUserError(identity *signin.Identity) error {
 	return refusal.New(refusal.Unauthorized, "the operator has revoked the sign-in of user %q", identity.Name)
 }
 
+func newUnlistedSubjectsError(identity *signin.Identity) error {
+	if identity.IssueTime.IsZero() {
+		return refusal.New(refusal.Unauthorized, "the token has no iat claim, so it may be older than the revocation of "+
+			"a user whose subjects are unknown; ask the operator to repeat that storesum cluster revoke-user")
+	}
+	return refusal.New(refusal.Unauthorized,
+		"the token is older than the revocation of a user whose subjects are unknown; sign in again")
+}
+
 // checkUser applies what can change under one chain revision: sign-outs, and the other names of the subject. If
 // neither the catalog nor the user data has the subjects of a revoked name, any earlier token can be one of theirs.
 func (a *Authenticator) checkUser(principal *Principal) error {
@@ -112,8 +127,7 @@ func (a *Authenticator) checkUser(principal *Principal) error {
 	case isRevoked:
 		return newRevokedUserError(principal.User)
 	case slices.ContainsFunc(principal.unlistedNames, lacksSubjects):
-		return cmp.Or(err, refusal.New(refusal.Unauthorized,
-			"the token is older than the revocation of a user whose subjects are unknown; sign in again"))
+		return cmp.Or(err, newUnlistedSubjectsError(principal.User))
 	case principal.User.SessionID != "":
 		return cmp.Or(a.SignIn.CheckSession(principal.User.SessionID), err)
 	}
