@@ -40,8 +40,7 @@ func (o *Operator) RevokeUser(ctx context.Context, user string) error {
 	})
 	if err == nil && listErr != nil {
 		return fmt.Errorf("%q is revoked, but no aggregator has listed her subjects, so every user's earlier sessions "+
-			"and tokens are refused while the aggregators know no subject of this name; run the command again: %w",
-			user, listErr)
+			"and tokens are refused until you run the command again: %w", user, listErr)
 	}
 	if err == nil && len(reply.Subjects) == 1 {
 		o.printLine("no aggregator knows a subject with the name %q; if that is a name, revoke her subject too", user)

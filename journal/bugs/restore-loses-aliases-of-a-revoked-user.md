@@ -20,7 +20,7 @@ If no aggregator can answer, the command still revokes the name, and then fails:
 A second reader (a model) saw that the changed test no longer covered a revocation of the name alone, and that the command exited with 0 after writing one. It now exits with an error, so a script repeats it.
 If the user data was lost before that, nothing linked the name with the subject, and her tokens without the name were accepted.
 
-**Fix.** Such a command adds a reserved name to the same edit. While the user data has no subject for a name that was revoked with it, every earlier token is refused. That is the rule under "Considered", but only after a failed command, and for tokens under another name too. It changes no format.
+**Fix.** Such a command adds a reserved name to the same edit. While the user data has no subject for a name that was revoked with it, every earlier token is refused. That is the rule under "Considered", but only after a failed command, and for tokens under another name too. It changes no format. Now [only a repeat ends that refusal](one-alias-ends-the-doubt-for-two-subjects.md).
 
 **Cost.** Everyone signs in again if that command named a subject or an unknown name, or if the link is lost. Each request with an earlier token scans the aliases.
 

@@ -2,6 +2,7 @@ package access
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,7 +45,8 @@ func checkRevocationAcrossLoss(t *testing.T, selectRevoked func(subjects []strin
 	}
 	p.catalog = &revised
 	p.expectAccess("a token without a name", p.signToken(nil), false)
-	p.expectAccess("another subject's token", p.signToken(map[string]any{"sub": "other"}), true)
+	isListed := slices.Contains(selectRevoked(subjects), chain.ListedSubjects)
+	p.expectAccess("another subject's token", p.signToken(map[string]any{"sub": "other"}), isListed)
 
 	emptyTable, err := userdata.Open(soleNode{catalog: p.catalog}, t.TempDir(), slog.Default())
 	p.requireNoError(err)

@@ -27,8 +27,8 @@ type Principal struct {
 	denial error
 	// revokedNames has the digest of each name that was revoked after the token of User was issued.
 	revokedNames []string
-	// unlistedNames has those of revokedNames that were revoked without chain.ListedSubjects.
-	unlistedNames []string
+	// hasUnlistedRevocation is set if one of revokedNames was last revoked without chain.ListedSubjects.
+	hasUnlistedRevocation bool
 }
 
 // IsOperator reports whether the token is the operator's.

@@ -22,3 +22,10 @@ func TestRepeatedRevocationReadmitsOtherTokensWithoutAnIssueTime(t *testing.T) {
 	p.revokeUser("mia@example.com")
 	p.expectAccess("the token after a later revocation without subjects", token, false)
 }
+
+func TestOneAliasDoesNotCompleteARevocationWithoutSubjects(t *testing.T) {
+	p := startMockProvider(t, "")
+	p.revokeUser("mia@example.com")
+	p.expectAccess("the first subject's token", p.signToken(claims{"email": "mia@example.com"}), false)
+	p.expectAccess("the second subject's token without the name", p.signToken(claims{"sub": "second"}), false)
+}

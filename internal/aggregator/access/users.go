@@ -75,8 +75,9 @@ func newUserPrincipal(index *tokenIndex, identity *signin.Identity) *Principal {
 	// A revocation with listed subjects also completes each earlier one of the same name.
 	hasListedSubjects := func(revoked chain.UserRevocationDigest) bool {
 		return slices.ContainsFunc(revocations, func(later chain.UserRevocationDigest) bool {
+			marker := chain.UserRevocationDigest{Digest: listedDigest, UnixNanoseconds: later.UnixNanoseconds}
 			return later.Digest == revoked.Digest && later.UnixNanoseconds >= revoked.UnixNanoseconds &&
-				slices.Contains(revocations, chain.UserRevocationDigest{Digest: listedDigest, UnixNanoseconds: later.UnixNanoseconds})
+				slices.Contains(revocations, marker)
 		})
 	}
 	for _, revoked := range revocations {
@@ -88,7 +89,7 @@ func newUserPrincipal(index *tokenIndex, identity *signin.Identity) *Principal {
 		// A token without iat precedes every revocation, so only its expiry can end the refusal of all users.
 		isPresumedLater := identity.IssueTime.IsZero() && identity.Expiry.Sub(revocationTime) > chain.MaxSessionLifetime
 		if !isPresumedLater && !hasListedSubjects(revoked) {
-			principal.unlistedNames = append(principal.unlistedNames, revoked.Digest)
+			principal.hasUnlistedRevocation = true
 		}
 	}
 	isRevoked := func(digest string) bool { return slices.Contains(principal.revokedNames, digest) }
@@ -119,14 +120,13 @@ func newUnlistedSubjectsError(identity *signin.Identity) error {
 }
 
 // checkUser applies what can change under one chain revision: sign-outs, and the other names of the subject. If
-// neither the catalog nor the user data has the subjects of a revoked name, any earlier token can be one of theirs.
+// the catalog lacks the subjects of a revoked name, any earlier token can be one of theirs: an alias shows only one.
 func (a *Authenticator) checkUser(principal *Principal) error {
 	isRevoked, err := a.SignIn.HasAlias(principal.User.Subject, principal.revokedNames)
-	lacksSubjects := func(digest string) bool { return len(a.SignIn.ListLocalSubjects(digest)) == 0 }
 	switch {
 	case isRevoked:
 		return newRevokedUserError(principal.User)
-	case slices.ContainsFunc(principal.unlistedNames, lacksSubjects):
+	case principal.hasUnlistedRevocation:
 		return cmp.Or(err, newUnlistedSubjectsError(principal.User))
 	case principal.User.SessionID != "":
 		return cmp.Or(a.SignIn.CheckSession(principal.User.SessionID), err)

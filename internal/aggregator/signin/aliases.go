@@ -18,11 +18,6 @@ func (s *Service) ListSubjects(nameDigest string) ([]string, error) {
 	if err := s.table.ConfirmCurrent(); err != nil {
 		return nil, err
 	}
-	return s.ListLocalSubjects(nameDigest), nil
-}
-
-// ListLocalSubjects is ListSubjects from this aggregator's entries, without a confirmation.
-func (s *Service) ListLocalSubjects(nameDigest string) []string {
 	prefix, subjects := formatAliasKey("", nameDigest), []string{}
 	for key := range s.table.GetEntries() {
 		if subject, isAlias := strings.CutPrefix(key, prefix); isAlias {
@@ -30,7 +25,7 @@ func (s *Service) ListLocalSubjects(nameDigest string) []string {
 		}
 	}
 	slices.Sort(subjects)
-	return subjects
+	return subjects, nil
 }
 
 // RecordAliases saves on a majority those aliases of subject that this aggregator lacks.
