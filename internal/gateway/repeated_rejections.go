@@ -4,10 +4,11 @@ package gateway
 // id. A cursor alone does not prove that this disk has had the line, so it never decides that a line is not saved.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/link"
 )
 
@@ -68,15 +69,27 @@ func (e *engine) isConfirmationClaimed(arrived *arrival) bool {
 	return e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
 }
 
-// mayRepeatUnmarkedRejection reports whether a replay or a copy brings a line of day that 0.5.0 may have rejected on
-// this disk, which left no mark. An estimate can precede its confirmation, so a claim says nothing of a recent line.
-func (e *engine) mayRepeatUnmarkedRejection(day cell.Day, arrived *arrival) bool {
-	if arrived.estimatedTime == 0 || !arrived.isHistory && !arrived.isCopy || day > e.state.Lanes.UnmarkedThrough {
+// mayRepeatUnmarkedRejection reports whether 0.5.0, which left no mark, may have rejected added on this disk. It came
+// either from the lane that now repeats it, or from the peer of a relay that was behind. An estimate or a line's own
+// time can precede its confirmation, so a claim says nothing of a recent line.
+func (e *engine) mayRepeatUnmarkedRejection(member *batch, added *link.Record, arrived *arrival) bool {
+	second := time.Unix(cmp.Or(arrived.estimatedTime, added.Time), 0)
+	if !arrived.isFromOldOutbox() || added.Day > e.state.Lanes.UnmarkedThrough ||
+		arrived.now.Sub(second) <= clockTolerance {
 		return false
 	}
-	second := time.Unix(arrived.estimatedTime, 0)
-	return arrived.now.Sub(second) > clockTolerance &&
-		e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
+	cursors, header := e.state.Lanes.Cursors, &member.lane.header
+	isCovered := func(laneID string) bool { return cursors[laneID].Covers(second, second.Add(time.Second)) }
+	if arrived.isCopy {
+		return isCovered(arrived.confirmation.Origin)
+	} else if arrived.isHistory && isCovered(header.Lane) {
+		return true
+	}
+	ownThrough := cursors[header.Lane].GetThrough() // It is zero in a successor's first replay, which repeats nothing.
+	return header.CopyCount != 0 && !ownThrough.IsZero() && slices.ContainsFunc(e.store.Lanes, func(peer chain.Lane) bool {
+		isAhead := !isCovered(header.Lane) || cursors[peer.ID].GetThrough().Sub(ownThrough) > clockTolerance
+		return cursors[peer.ID].CopyCount != 0 && isCovered(peer.ID) && isAhead
+	})
 }
 
 // noteChangedVerdict follows the saving of added. If this disk may have rejected it before, its day and that of a
@@ -84,7 +97,7 @@ func (e *engine) mayRepeatUnmarkedRejection(day cell.Day, arrived *arrival) bool
 func (e *engine) noteChangedVerdict(member *batch, added *link.Record, arrived *arrival) {
 	mayBeRejected := arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived) && e.hasOutsideSource(added.Day)
 	_, mayBeConflict := e.matchRepeatedConflict(added, arrived)
-	if !mayBeRejected && !mayBeConflict && !e.mayRepeatUnmarkedRejection(added.Day, arrived) {
+	if !mayBeRejected && !mayBeConflict && !e.mayRepeatUnmarkedRejection(member, added, arrived) {
 		return
 	}
 	member.lane.doubts.Unacked.add(added.Day, added.Day)

@@ -219,3 +219,31 @@ func TestLateLineInAConflictRangeOfOtherIDsIsSavedAndFlagged(t *testing.T) {
 	s.tradeAndSync(5, 5)
 	s.requireUnverifiedDays("3..3")
 }
+
+func TestLateRelayFlagsALineThatAnEarlierReleaseMayHaveRejectedFromItsPeer(t *testing.T) {
+	for hasPeerClaimed, expectedDays := range map[bool]string{true: "3..3", false: ""} {
+		s := newStoreBeforeConflicts(t)
+		s.engine.state.Lanes.UnmarkedThrough = getTestDay(4)
+		s.advanceTo(conflictSaleTime + 30*time.Minute)
+		if hasPeerClaimed {
+			s.sendThrough(s.a)
+		}
+		s.confirmInRelay(s.b, s.b, conflictSaleTime-time.Minute, newSale("resolved", conflictSaleTime, 700))
+		s.b.confirmations[len(s.b.confirmations)-1].IsEstimate = true
+		s.sendThrough(s.b)
+		s.tradeAndSync(4, 5)
+		s.requireUnverifiedDays(expectedDays)
+	}
+}
+
+func TestReplayOfProtocol1FlagsALineThatAnEarlierReleaseMayHaveRejected(t *testing.T) {
+	for outboxID, expectedDays := range map[string]string{"a1": "", "a2": "3..3"} {
+		s := newStoreBeforeConflicts(t)
+		s.tradeAndSync(4, 4)
+		s.engine.state.Lanes.UnmarkedThrough = getTestDay(4)
+		s.a.id, s.a.isOfProtocol1, s.a.confirmations = outboxID, true, nil
+		s.sendThrough(s.a, newSale("resolved", conflictSaleTime, 700))
+		s.tradeAndSync(5, 5)
+		s.requireUnverifiedDays(expectedDays)
+	}
+}
