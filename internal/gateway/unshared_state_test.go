@@ -1,6 +1,6 @@
 package gateway
 
-// Takeovers in which neither the outboxes nor the standby have what the lost gateway knew.
+// Takeovers in which the outboxes lack what the lost gateway knew.
 
 import (
 	"testing"
@@ -20,17 +20,21 @@ func TestTotalsVerifyTheDayOfAResolvedRejectionWithoutVerdicts(t *testing.T) {
 	}
 }
 
-// See journal/bugs/takeover-forgets-a-failed-direct-post.md.
-func TestTakeoverBeforeThePeersPollFlagsAFailedDirectPost(t *testing.T) {
-	if knownbug.ExpectFailure(t, "day 0 is exact without the failed return") {
+// See journal/bugs/takeover-ends-the-gap-of-a-refused-void.md.
+func TestAmountsEndTheGapOfALostReportedReturn(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "rejected_transactions 1..1, rejected_transactions 3..3", expected ""`) {
 		return
 	}
-	s := newSyncedLaneStore(t)
-	s.reportUntil(directPostTime+30*time.Minute, s.a, s.b)
-	s.failDirectPost(newReturn("return", firstLaneSaleID, directPostTime, 100))
-	s.takeOverAt(directPostTime + 40*time.Minute)
-	s.reportUntil(3*oneDay, s.a, s.b)
-	if !s.isFlagged(0) {
-		t.Error("day 0 is exact without the failed return")
-	}
+	s := newLaneStoreWithWindow(t, 4)
+	s.tradeDays(0, 3)
+	_, err := s.ReportRejections([]RejectedReceipt{{ID: "return", Day: getTestDay(3), OriginalID: "a33h0m0s-0"}})
+	s.requireNoError(err)
+	s.tradeDays(4, 4)
+	s.takeOverAt(4*oneDay + 12*time.Hour)
+	s.closeWithTotals(1, 4000, 0, 40)
+	s.tradeDays(5, 5)
+	s.sendThrough(s.a, newReturn("return", "a33h0m0s-0", 3*oneDay+10*time.Hour, 100))
+	s.closeWithTotals(3, 4000, 100, 40)
+	s.tradeDays(6, 6)
+	s.requireGaps("")
 }

@@ -7,3 +7,4 @@
 - **Rejected,** not built: marking the day of such a void as having a source outside the lanes. That mark never ends, so a later takeover would flag the day even after a lane has delivered the void.
 - **Cost.** After a takeover, two such gaps within one window need the `transaction_count` of the later day. `gateway.TestTotalsOfASalesDayEndNoGapOfALostReportedReturn` expected amounts to suffice, and now sends the count too: its successor has the same input as that of the void.
 - **Test.** `gateway.TestTotalsWithoutACountEndNoGapOfARefusedVoidAfterATakeover`
+- **Open.** The marked `gateway.TestAmountsEndTheGapOfALostReportedReturn` shows that cost.

@@ -67,7 +67,7 @@ That was a reading, with no fault run. It left out the packages and the sign-in 
 
 ## The last changes for 0.6.0
 
-This continues [the reading up to 872e0a20](second-reading-of-final-tests-for-0.6.0.md). I am a second reader (a model), and wrote none of the changes. The last commit that I read is e69db4cd.
+This continues [the reading up to 872e0a20](second-reading-of-final-tests-for-0.6.0.md). I am a second reader (a model), and wrote none of the changes. The last commit that I read is d4619b02.
 I ran the gateway's tests of 872e0a20 with `-short` and their old harness against the new code, and each old body that a row calls passing or failing. Other verdicts are from reading.
 
 ### An open bug lost its test
@@ -76,10 +76,11 @@ Each old input still fails, and is now a marked test with a row in the README.
 
 | Change | What still fails | Marked test |
 |---|---|---|
-| e46980c69 adds the standby's poll to the test of a failed direct post. | Without a poll, the sale's day is exact without the return. | `gateway.TestTakeoverBeforeThePeersPollFlagsAFailedDirectPost` |
+| e46980c69 adds the standby's poll to the test of a failed direct post. | Without a poll, the sale's day is exact without the return. | `gateway.TestTakeoverWithoutAPollFlagsAFailedDirectPost` |
 | e629dc9b3 keeps the outboxes' verdicts in the test of totals after a resolved rejection. | Without them the sale counts twice on a flagged day, and the totals never agree. | `gateway.TestTotalsVerifyTheDayOfAResolvedRejectionWithoutVerdicts` |
 | 6f2bd2e1d lists the other store in the tests of exports, and deletes that of a chain's journal. | Unlisted, the days are flagged although nothing is lost. That was one order of rows, and is now every order. The flag is the safe choice. | `watch.TestExportWithAnUnlistedStoreIsCovered` |
 | 7425e2dc0 gives lanes to three successors of a missing journal. | Without lanes, each later day is a false gap. All three passed before. | `watch.TestFileWithAShortNumberOrIDSucceedsAMissingJournalWithoutLanes` |
+| 3c2720e05 sends a `transaction_count` in the test of a lost reported return. | Agreeing amounts leave two false gaps. The flag is the safe choice. | `gateway.TestAmountsEndTheGapOfALostReportedReturn` |
 
 ### Lighter, and justified
 
@@ -89,6 +90,7 @@ Each old input still fails, and is now a marked test with a row in the README.
 | `TestReplayWithoutEstimatesFlagsAResolvedRejection` and `TestWindowRaisedBeforeTheUpgradeMovesNoRefund` simulate the upgrade. | The old bodies fail, but their gateway had this release's state without its marks or edits, which 0.5.0 cannot leave. The new ones require the flags, and the remaining cases are marked. |
 | `TestCloseWaitsForTheLastReceipts` closes a day that has ended. | The old body fails, since it required the bug: a close that the gateway refuses cut a receipt. Both assertions remain. |
 | The revocation tests write the reserved name, and one is removed. | Its input now equals the test's for 0.5.0. Two old bodies fail, because other users must then sign in again. The manual and the changelog say so. |
+| fccf8a30e expects another subject's earlier token to be refused before the loss too. | Only after a revocation without subjects. It costs a sign-in, and ends a leak. |
 | A resubmission is repeated in two tests and the model of doubts. | The server repeats it too, and a refusal saves nothing. The model's oracle still judges the day. |
 | `TestStoreThatInitRemovesAfterALossIsExpected` fixes the order of two events. | The omitted order gives an intended refusal. No test of this scenario pins it. |
 | The survivor's test waits for the fixture's timeout, not 3 s. | The old body passes. The new one adds a restart and a second loss. |
