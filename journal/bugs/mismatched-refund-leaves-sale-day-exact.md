@@ -8,3 +8,4 @@
 - **Cost.** Mistyped refunds flag two correction windows until they are corrected, also after a clearing. With lanes, those days then needed totals after a takeover, which was a [regression](corrected-totals-flag-a-window-after-a-takeover.md).
 - **Follow-up.** A day with a rejection was exempt at first, which was [wrong](rejection-hides-a-missing-refund.md).
 - **Test.** `gateway.TestTotalsThatShowAMissingRefundFlagTheDayOfItsSaleUntilTheyAgree`
+- **A test that expected the bug.** In `TestRestoredStoreIsPartialUntilItsGatewayReconnects`, the till that only the totals show also had two returns, one of them of the first day's sales. The test expected that day to be exact, and compared only its sales. It now expects that for a till without returns, and an inexact day for the original input.

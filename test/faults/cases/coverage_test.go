@@ -282,25 +282,33 @@ func TestClearedGapIsCompleteListedAndNeverExact(t *testing.T) {
 	s.requireAckedDay(0, "complete cleared")
 }
 
+// The first day is not exact if the totals of the second show missing returns, which can be of its sales.
 func TestRestoredStoreIsPartialUntilItsGatewayReconnects(t *testing.T) {
-	f, s := startTradingStore(t, getTime(2, 7))
-	backups := newBackupDirectory(f)
-	backups.createBackup()
-	s.now = getTime(1, 12)
-	s.generateHour() // A second till's sales, which only the control totals show.
-	s.now = getTime(2, 7)
-	s.closeDay(1)
-	s.requireAckedDay(1, "partial control_total_mismatch")
-	s.Link.Cut()
-	backups.restoreAggregators(f.Aggregators...)
-	backups.acceptLoss(-1, s)
-	s.requireDay(0, "partial restored_backup")
-	s.requireDay(1, "partial restored_backup")
-	restoredVersion := s.acked.Version
-	s.Link.Restore()
-	s.waitForStatus("reconnected", func(status gatewayStatus) bool { return status.AckedVersion > restoredVersion })
-	s.requireDay(0, "exact")
-	s.requireDay(1, "partial control_total_mismatch")
+	for expected, hasReturns := range map[string]bool{"exact": false, "complete": true} {
+		t.Run(expected, func(t *testing.T) {
+			f, s := startTradingStore(t, getTime(2, 7))
+			backups := newBackupDirectory(f)
+			backups.createBackup()
+			s.now = getTime(1, 12)
+			if !hasReturns {
+				s.returnable = nil
+			}
+			s.generateHour() // A second till's sales, which only the control totals show.
+			s.now = getTime(2, 7)
+			s.closeDay(1)
+			s.requireAckedDay(1, "partial control_total_mismatch")
+			s.Link.Cut()
+			backups.restoreAggregators(f.Aggregators...)
+			backups.acceptLoss(-1, s)
+			s.requireDay(0, "partial restored_backup")
+			s.requireDay(1, "partial restored_backup")
+			restoredVersion := s.acked.Version
+			s.Link.Restore()
+			s.waitForStatus("reconnected", func(status gatewayStatus) bool { return status.AckedVersion > restoredVersion })
+			s.requireDay(0, expected)
+			s.requireDay(1, "partial control_total_mismatch")
+		})
+	}
 }
 
 func TestRemoteCallerGetsThreeControlTotalsADay(t *testing.T) {
