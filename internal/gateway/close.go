@@ -37,7 +37,8 @@ func (c ControlTotals) canVerify() bool {
 
 // findDifferences returns, for each field that differs, the control total minus the sum of the day's transactions. A
 // till cannot know how the gateway booked a void, so the result is for the way of counting voids with the fewest
-// differing fields.
+// differing fields. If either sales_cents or refund_cents can be the one that differs, it is refund_cents, which flags
+// earlier days too.
 func (c ControlTotals) findDifferences(received dayTotals) (fewest map[string]int64) {
 	fields := map[string]*int64{"sales_cents": c.SalesCents, "refund_cents": c.RefundCents, "footfall": c.Footfall}
 	for _, candidate := range received.listTillTotals() {
@@ -55,7 +56,9 @@ func (c ControlTotals) findDifferences(received dayTotals) (fewest map[string]in
 		if len(differences) == 0 {
 			return nil
 		}
-		if fewest == nil || len(differences) < len(fewest) {
+		isRefundAlternative := differences["sales_cents"] == 0 && differences["refund_cents"] != 0 &&
+			fewest["sales_cents"] != 0 && fewest["refund_cents"] == 0
+		if fewest == nil || len(differences) < len(fewest) || len(differences) == len(fewest) && isRefundAlternative {
 			fewest = differences
 		}
 	}

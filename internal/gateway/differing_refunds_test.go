@@ -167,3 +167,30 @@ func TestTakeoverFlagsTheOldDayThatImportedReturnsRevise(t *testing.T) {
 		}
 	}
 }
+
+// The gateway books the void as a refund, and the tills count it as a cancellation.
+func TestMissingReturnThatEqualsARefundedVoidFlagsEarlierDays(t *testing.T) {
+	for name, c := range map[string]struct {
+		totals   ControlTotals
+		expected string
+	}{
+		"return":               {ControlTotals{new(int64(1900)), new(int64(100)), nil, new(int64(22))}, "0..0"},
+		"return without count": {ControlTotals{new(int64(1900)), new(int64(100)), nil, nil}, "0..0"},
+		"higher sales":         {ControlTotals{new(int64(2055)), new(int64(100)), nil, new(int64(22))}, ""},
+		"lower sales":          {ControlTotals{new(int64(1945)), new(int64(100)), nil, new(int64(22))}, ""},
+		"sale with footfall":   {ControlTotals{new(int64(2055)), new(int64(100)), new(int64(21)), new(int64(22))}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newVerifiedStore(t)
+			s.send(newSales("second", 20, 36*time.Hour)...)
+			s.advanceTo(42 * time.Hour)
+			s.send(newVoid("void", "second-0", 42*time.Hour))
+			s.advanceTo(3 * oneDay)
+			if s.engine.state.Received[getTestDay(1)].RefundedVoids.Cents != 100 {
+				t.Fatal("the void is not booked as a refund")
+			}
+			s.sendControlTotals(1, c.totals)
+			s.requireUnverifiedDays(c.expected)
+		})
+	}
+}
