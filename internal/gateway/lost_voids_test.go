@@ -20,3 +20,32 @@ func TestTotalsWithoutACountEndNoGapOfARefusedVoidAfterATakeover(t *testing.T) {
 		}
 	}
 }
+
+func TestCountWithAWaitingVoidEndsTheGapsOfLostRejections(t *testing.T) {
+	for name, loseEntries := range map[string]func(*laneStore){
+		"takeover": func(s *laneStore) { s.takeOverAt(4*oneDay + 12*time.Hour) },
+		"damage":   func(s *laneStore) { s.damageRejectedList(); s.syncAsNewProcess() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLaneStoreWithWindow(t, 4)
+			s.tradeDays(0, 3)
+			_, err := s.ReportRejections([]RejectedReceipt{
+				{ID: "first", Day: getTestDay(1)}, {ID: "second", Day: getTestDay(3)},
+			})
+			s.requireNoError(err)
+			s.sendThrough(s.a, newVoid("void", "unknown", 3*oneDay+10*time.Hour))
+			s.tradeDays(4, 4)
+			loseEntries(s)
+			s.sendThrough(s.a, newSale("first", oneDay+10*time.Hour, 100), newSale("second", 3*oneDay+10*time.Hour, 100))
+			s.closeWithCount(1, 41)
+			s.closeWithCount(3, 43) // The tills count a second void, which no lane has delivered.
+			if !s.hasGapOnDay(1) {
+				t.Fatalf("the gaps are %q, expected one of day 1", s.formatGaps())
+			}
+			s.closeWithCount(3, 42)
+			s.tradeDays(5, 5)
+			s.requireGaps("")
+			s.requireUnverifiedDays("")
+		})
+	}
+}

@@ -21,6 +21,8 @@ type evictedRefunds struct {
 	Days daySet `json:"days"`
 	// HasVoid is set if only a transaction count shows that the day has them all.
 	HasVoid bool `json:"has_void,omitempty"`
+	// MayHaveVoid is set for lost entries, whose types are unknown.
+	MayHaveVoid bool `json:"may_have_void,omitempty"`
 }
 
 // evictRejections evicts the entries that were rejected before windowStart. One that a slow clock rejected stays while
@@ -143,7 +145,7 @@ func (e *engine) addPossibleRefund(day cell.Day, gapDays daySet) {
 	}
 	refunds := e.rejected.EvictedRefunds[day]
 	refunds.Days.addAll(changedDays)
-	refunds.HasVoid = true
+	refunds.MayHaveVoid = true
 	e.rejected.addUnverifiedDays(daySet{{First: day, Last: day}})
 	e.rejected.EvictedRefunds[day], e.rejected.needsSnapshot = refunds, true
 }
@@ -165,17 +167,32 @@ func (l *rejectedList) addEvictedRefund(entry *RejectedEntry) {
 	l.EvictedRefunds[entry.Day] = refunds
 }
 
-// forgetEvictedRefunds follows control totals that count the evicted refunds of their days. A count that agrees only
-// with the waiting voids shows that a void is still missing.
+// forgetEvictedRefunds follows control totals that count the evicted refunds of their days.
 func (e *engine) forgetEvictedRefunds(reconciledDays daySet) {
 	for day, refunds := range e.rejected.EvictedRefunds {
-		count := e.state.ControlTotals[day].TransactionCount
-		hasVoids := count != nil && *count == e.state.Received[day].TransactionCount
-		if reconciledDays.contains(day) && (hasVoids || !refunds.HasVoid) {
+		if reconciledDays.contains(day) && e.areVoidsCounted(day, refunds) {
 			delete(e.rejected.EvictedRefunds, day)
 			e.rejected.needsSnapshot = true
 		}
 	}
+}
+
+// areVoidsCounted reports whether the control totals of day show that it lacks no void of refunds. A count that agrees
+// only with the waiting voids shows that a known void is still missing. It rules out a possible one, unless that may be
+// waiting for a deleted original.
+func (e *engine) areVoidsCounted(day cell.Day, refunds evictedRefunds) bool {
+	count, receivedCount := e.state.ControlTotals[day].TransactionCount, e.state.Received[day].TransactionCount
+	if !refunds.HasVoid && !refunds.MayHaveVoid || count != nil && *count == receivedCount {
+		return true
+	}
+	for changedDay := range refunds.Days.iterateDays {
+		_, isDeleted := e.state.Deleted[changedDay]
+		_, isArchived := e.state.Recovery.Archived[changedDay]
+		if isDeleted || isArchived {
+			return false
+		}
+	}
+	return !refunds.HasVoid && count != nil && *count == receivedCount+e.countWaitingVoids()[day]
 }
 
 // clearEvictedRefunds accepts the gaps of days. The other days of a cleared day's refunds need their own clearing.
@@ -211,7 +228,8 @@ func (e *engine) addDroppedVoidGaps(added *link.Record) {
 			continue
 		}
 		refunds.Days.add(added.Day, added.Day)
-		l.EvictedRefunds[voidDay], l.needsSnapshot = evictedRefunds{refunds.Days, true}, true
+		refunds.HasVoid = true
+		l.EvictedRefunds[voidDay], l.needsSnapshot = refunds, true
 	}
 }
 
