@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -35,13 +36,14 @@ func (p trafficProfile) generateReceipts(random *rand.Rand) (receipts []HashedRe
 	return receipts
 }
 
-func runTrafficProfiles(t *testing.T, check func(*testing.T, []HashedReceipt, *rand.Rand)) {
-	for _, resolution := range []time.Duration{time.Second, time.Minute} {
+func runTrafficProfiles(t *testing.T, resolutions []time.Duration, check func(*testing.T, []HashedReceipt, *rand.Rand)) {
+	for _, resolution := range resolutions {
 		for _, p := range []trafficProfile{
 			{12, 9999, 6, resolution, false}, {8, 9999, 6, resolution, false}, {25, 9999, 12, resolution, false},
 			{3, 100, 12, resolution, false}, {6, 90, 4, resolution, true}, {1, 30, 40, resolution, true},
 		} {
 			t.Run(fmt.Sprint(p), func(t *testing.T) {
+				t.Parallel()
 				for seed := range uint64(3) {
 					random := rand.New(rand.NewPCG(seed, 0))
 					check(t, p.generateReceipts(random), random)
@@ -52,7 +54,14 @@ func runTrafficProfiles(t *testing.T, check func(*testing.T, []HashedReceipt, *r
 }
 
 func TestDistinctSalesOfABusyStoreAreNoJournalCopies(t *testing.T) {
-	runTrafficProfiles(t, func(t *testing.T, receipts []HashedReceipt, random *rand.Rand) {
+	resolutions := []time.Duration{
+		time.Second, 10 * time.Second, 15 * time.Second, 30 * time.Second, time.Minute, 5 * time.Minute, time.Hour,
+	}
+	runTrafficProfiles(t, resolutions, func(t *testing.T, receipts []HashedReceipt, random *rand.Rand) {
+		offset := time.Duration(random.IntN(2)) * 59 * time.Second
+		for index := range receipts {
+			receipts[index].Time = receipts[index].Time.Add(offset)
+		}
 		var terminals [2][]HashedReceipt
 		for _, h := range receipts {
 			index := random.IntN(2)
@@ -74,7 +83,8 @@ func TestDistinctSalesOfABusyStoreAreNoJournalCopies(t *testing.T) {
 }
 
 func TestRepeatedExportOfABusyStoreHasOnlyJournalCopies(t *testing.T) {
-	runTrafficProfiles(t, func(t *testing.T, receipts []HashedReceipt, _ *rand.Rand) {
+	resolutions := []time.Duration{time.Second, 30 * time.Second, time.Minute}
+	runTrafficProfiles(t, resolutions, func(t *testing.T, receipts []HashedReceipt, _ *rand.Rand) {
 		shifted, renumbered := slices.Clone(receipts), slices.Clone(receipts)
 		for index, h := range receipts {
 			shifted[index].Time, renumbered[index].Number = h.Time.Add(time.Hour), h.Number+10000
@@ -85,4 +95,22 @@ func TestRepeatedExportOfABusyStoreHasOnlyJournalCopies(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestJournalCopySearchAllocatesLinearlyInTheReceiptsOfOneTime(t *testing.T) {
+	const receiptCount, maxBytesPerReceipt = 2000, 10_000
+	var read, saved []HashedReceipt
+	instant := time.Date(2026, 1, 13, 12, 0, 0, 0, time.UTC)
+	for index := range uint64(receiptCount) {
+		read = append(read, HashedReceipt{Time: instant, Number: 2 * index, Totals: index % 6})
+		saved = append(saved, HashedReceipt{Time: instant, Number: 2*index + 1, Totals: index % 6})
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	copies := FindJournalCopies(read, saved)
+	runtime.ReadMemStats(&after)
+	if size := (after.TotalAlloc - before.TotalAlloc) / receiptCount; size > maxBytesPerReceipt || len(copies) > 0 {
+		t.Fatalf("allocated %d bytes for each receipt and found %d copies, expected at most %d and 0", size, len(copies),
+			maxBytesPerReceipt)
+	}
 }

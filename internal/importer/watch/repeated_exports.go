@@ -27,7 +27,12 @@ func (w *Watcher) listCopyCandidates(
 	receipts []importer.JournalReceipt,
 ) (added []*importer.JournalReceipt, addedEntries, candidates []fingerprint) {
 	const nearMinuteCount = int64(importer.JournalCopyRadius / time.Minute)
-	isListed, minutes := map[fingerprint]bool{}, map[int64]bool{}
+	isRead, isListed, minutes := map[fingerprint]bool{}, map[fingerprint]bool{}, map[int64]bool{}
+	addCandidate := func(entry fingerprint) {
+		if !isListed[entry] && entry.PartCount != 0 {
+			isListed[entry], candidates = true, append(candidates, entry)
+		}
+	}
 	for index := range receipts {
 		r := &receipts[index]
 		if r.Number == "" || r.RejectionCode != "" || len(r.Lines) == 0 {
@@ -37,13 +42,16 @@ func (w *Watcher) listCopyCandidates(
 		others := appendPending(w.fingerprints.listByNumber(current.Number, r.Time), w.pendingByNumber[current.Number])
 		for _, other := range others {
 			if canBeSameLane(other, current) && mapping.CanBeSameTime(other.getTime(), r.Time) {
-				isKnown, isListed[other] = true, true // It is this receipt, so no other receipt repeats it.
+				isKnown, isRead[other] = true, true // It is this receipt, so no other receipt repeats it.
 			}
 		}
 		if isKnown {
 			continue
 		}
-		added, addedEntries, candidates = append(added, r), append(addedEntries, current), append(candidates, others...)
+		added, addedEntries = append(added, r), append(addedEntries, current)
+		for _, other := range others {
+			addCandidate(other)
+		}
 		for offset := -nearMinuteCount; offset <= nearMinuteCount; offset++ {
 			minutes[current.UnixTime/mapping.SecondsPerMinute+offset] = true
 		}
@@ -54,7 +62,7 @@ func (w *Watcher) listCopyCandidates(
 	addNear := func(entries []fingerprint) {
 		for _, entry := range entries {
 			if minutes[entry.UnixTime/mapping.SecondsPerMinute] {
-				candidates = append(candidates, entry)
+				addCandidate(entry)
 			}
 		}
 	}
@@ -66,11 +74,7 @@ func (w *Watcher) listCopyCandidates(
 	for _, file := range w.files {
 		addNear(file.pendingEntries)
 	}
-	return added, addedEntries, slices.DeleteFunc(candidates, func(entry fingerprint) bool {
-		wasListed := isListed[entry]
-		isListed[entry] = true
-		return wasListed || entry.PartCount == 0
-	})
+	return added, addedEntries, slices.DeleteFunc(candidates, func(entry fingerprint) bool { return isRead[entry] })
 }
 
 // rejectRepeatedExport makes gaps of the days of those of receipts that repeat others in another time zone or under
