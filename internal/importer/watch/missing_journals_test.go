@@ -186,3 +186,19 @@ func TestJournalOfATillWithAnotherLongNumberIsNoSuccessor(t *testing.T) {
 		f.requireSuccessor("400102.jsonl", formatLines(2), false)
 	})
 }
+
+func TestNameWithTheDateOfItsReceiptsSucceedsAMissingJournal(t *testing.T) {
+	for names, isSuccessor := range map[[2]string]bool{
+		{"journal_20260112_0905.jsonl", "journal_20260113_0850.jsonl"}: true,
+		{"journal_26-01-12.jsonl", "journal_26-01-13.jsonl"}:           true,
+		{"journal_12-31-2025.jsonl", "journal_1-13-2026.jsonl"}:        true,
+		{"journal_20260112_0101.jsonl", "journal_20260113_0102.jsonl"}: false,
+		{"till_1_26-01-13.jsonl", "till_2_26-01-13.jsonl"}:             false,
+		{"till_1-1-10.jsonl", "till_1-1-11.jsonl"}:                     false,
+	} {
+		runFixture(t, func(f *fixture) {
+			f.loseJournal(names[0])
+			f.requireSuccessor(names[1], formatLines(2), isSuccessor)
+		})
+	}
+}
