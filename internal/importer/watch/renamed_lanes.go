@@ -149,7 +149,8 @@ func (w *Watcher) listRenamedReceipts(
 		delay := file.Unread.First.Sub(match.receipt.Time)
 		// Lanes that open together often have one number, minute and total in their first receipts.
 		needsNoCount[key] = needsNoCount[key] || hasChangedScheme || file.Position.End == 0 && delay > maxWriteTime &&
-			(delay > maxBasketTime || !match.lacksSeconds || len(w.listLaneTimes(key.savedLane, key.day)) > 1)
+			(delay > maxBasketTime || !match.lacksSeconds || matchCounts[key] > 1 ||
+				slices.ContainsFunc(w.listLaneTimes(key.savedLane, key.day), match.receipt.Time.Truncate(time.Minute).After))
 	}
 	isEvident := map[laneChange]bool{}
 	for key, count := range matchCounts {
