@@ -13,6 +13,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/storesum/storesum/internal/knownbug"
+
 	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
@@ -172,4 +174,31 @@ func TestUpgradeOmitsOnlyTheOldCopiesThatThePatternExcluded(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestJournalThatAMirrorReplacedBeforeAnUpgradeIsNoGap(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendText("journal", formatLongJournal())
+		f.writeLegacyProgress("journal")
+		f.appendText(".copy", formatLongJournal()+formatRows(41))
+		f.moveFile(".copy", f.getPath("journal"))
+		f.writeLegacyProgress("journal")
+		f.startWatcher()
+		f.requireSaved(2*idleTimeout, "41:100", true)
+	})
+}
+
+func TestJournalThatIsCompressedDuringAnUpgradeIsNoGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `are gaps, expected \[\]`) {
+		return
+	}
+	runFixture(t, func(f *fixture) {
+		f.appendText("journal", formatLongJournal())
+		f.writeLegacyProgress("journal")
+		f.setStopTime(time.Now())
+		f.appendText("journal.1.gz", compressText(formatLongJournal()))
+		f.writeText("journal", header)
+		f.startWatcher()
+		f.requireGaps(2 * idleTimeout)
+	})
 }
