@@ -36,7 +36,9 @@ func (p trafficProfile) generateReceipts(random *rand.Rand) (receipts []HashedRe
 	return receipts
 }
 
-func runTrafficProfiles(t *testing.T, resolutions []time.Duration, check func(*testing.T, []HashedReceipt, *rand.Rand)) {
+func runTrafficProfiles(
+	t *testing.T, resolutions []time.Duration, check func(*testing.T, []HashedReceipt, *rand.Rand),
+) {
 	for _, resolution := range resolutions {
 		for _, p := range []trafficProfile{
 			{12, 9999, 6, resolution, false}, {8, 9999, 6, resolution, false}, {25, 9999, 12, resolution, false},
