@@ -110,14 +110,21 @@ func (s receiptSeries) listAround(position int) receiptSeries {
 	return s[max(0, position-priceRadius):min(len(s), position+priceRadius+1)]
 }
 
-// estimateTick returns the resolution of the clock: the greatest divisor of a day and of the intervals around
-// s[position].
-func (s receiptSeries) estimateTick(position int) time.Duration {
-	tick := 24 * time.Hour
+func findCommonDivisor(a, b time.Duration) time.Duration {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+// estimateTick returns the resolution of the clock: the greatest divisor of the intervals around s[position]. One of a
+// minute or more also divides a day.
+func (s receiptSeries) estimateTick(position int) (tick time.Duration) {
 	for _, other := range s.listAround(position) {
-		for interval := other.Time.Sub(s[position].Time).Abs(); interval != 0; {
-			tick, interval = interval, tick%interval
-		}
+		tick = findCommonDivisor(tick, other.Time.Sub(s[position].Time).Abs())
+	}
+	if tick == 0 || tick >= time.Minute {
+		return findCommonDivisor(24*time.Hour, tick)
 	}
 	return tick
 }

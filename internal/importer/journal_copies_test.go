@@ -57,7 +57,7 @@ func runTrafficProfiles(
 
 func TestDistinctSalesOfABusyStoreAreNoJournalCopies(t *testing.T) {
 	resolutions := []time.Duration{
-		time.Second, 10 * time.Second, 15 * time.Second, 30 * time.Second, time.Minute, 5 * time.Minute, time.Hour,
+		time.Second, 10 * time.Second, 13 * time.Second, 30 * time.Second, time.Minute, 5 * time.Minute, time.Hour,
 	}
 	runTrafficProfiles(t, resolutions, func(t *testing.T, receipts []HashedReceipt, random *rand.Rand) {
 		offset := time.Duration(random.IntN(2)) * 59 * time.Second

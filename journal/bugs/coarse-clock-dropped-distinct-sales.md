@@ -6,9 +6,9 @@
 
 **Cause.** The chance of an equal time assumed that each second was possible, so the fewer distinct times, the stronger each match.
 
-**Fix.** It counts the clock's ticks: the greatest divisor of a day and of the intervals among 65 receipts. It is also at least the share of nearby receipts of the read that repeat a time.
+**Fix.** It counts the clock's ticks: the greatest divisor of the intervals among 65 receipts, and from a minute on also of a day. It is also at least the share of nearby receipts of the read that repeat a time.
 
-**Failed attempts.** A divisor of the intervals alone took five receipts 61 s apart for a coarse clock. Counting repeated times among saved receipts too missed repeats in five random histories, probably because rejected copies have fingerprints.
+**Failed attempts.** A divisor of the intervals alone took five receipts 61 s apart for a coarse clock. Requiring each tick to divide a day dropped sales at 13 s. Counting repeated times among saved receipts too missed repeats in five random histories, probably because rejected copies have fingerprints.
 
 **Cost.** A repeat under a coarse clock needs as many receipts as one without seconds.
 
