@@ -206,15 +206,28 @@ func (f *fixture) upgradeAggregatorsTogether() {
 }
 
 func TestUpgradedGatewayKeepsItsGapsAndUsualHours(t *testing.T) {
+	t.Run("missing sales", func(t *testing.T) { checkGapsAfterUpgrade(t, false) })
+	t.Run("missing returns", func(t *testing.T) { checkGapsAfterUpgrade(t, true) })
+}
+
+// checkGapsAfterUpgrade loses the afternoon of day 3 and all of day 4. Returns among those transactions can be of
+// earlier days, which only the upgraded gateway flags.
+func checkGapsAfterUpgrade(t *testing.T, hasReturns bool) {
 	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildBinary(t, clustertest.SecondCommit)})
 	s := f.stores[0]
 	s.tradeUntil(getTime(3, 14))
-	s.sellUntil(getTime(5, 0))
+	for s.now.Before(getTime(5, 0)) {
+		if !hasReturns {
+			s.returnable = nil
+		}
+		s.sellUntil(s.now.Add(time.Hour))
+	}
 	s.advanceClock(0)
 	s.closeDay(3)
 	s.tradeUntil(getTime(5, 12))
+	earlierStatus := "exact"
 	requireOldDays := func() {
-		s.requireAckedDay(2, "exact")
+		s.requireAckedDay(2, earlierStatus)
 		s.requireDay(3, "partial control_total_mismatch")
 		s.requireDay(4, "partial no_transactions")
 	}
@@ -222,6 +235,9 @@ func TestUpgradedGatewayKeepsItsGapsAndUsualHours(t *testing.T) {
 
 	f.upgradeAggregatorsTogether()
 	f.upgradeNode(s.Node)
+	if hasReturns {
+		earlierStatus = "complete"
+	}
 	s.sellUntil(getTime(5, 14))
 	s.tradeUntil(getTime(7, 7))
 	requireOldDays()
