@@ -113,3 +113,17 @@ func TestRefundFlagsTheDayOfAnOldImportThatSpansTheUpgrade(t *testing.T) {
 		t.Error("day 1 has no flag, although a refund names its sale under another id")
 	}
 }
+
+// See journal/bugs/tills-dated-ids-count-as-watched.md.
+func TestUnknownOriginalFlagsNoDatedIDsOfTheSameTill(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is flagged`) {
+		return
+	}
+	s := newStoreWithOldOutbox(t, derivedIDFormat, true)
+	s.sendThrough(s.a, newReturn("return", "other-store-7", 2*oneDay+time.Hour, 100))
+	s.reportUntil(3*oneDay+8*time.Hour, s.a, s.b)
+	s.settle()
+	if s.engine.state.listUnlinkedDays().contains(getTestDay(1)) {
+		t.Error("day 1 is flagged, although one till has sent all ids")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -245,5 +246,24 @@ func TestReplayOfProtocol1FlagsALineThatAnEarlierReleaseMayHaveRejected(t *testi
 		s.sendThrough(s.a, newSale("resolved", conflictSaleTime, 700))
 		s.tradeAndSync(5, 5)
 		s.requireUnverifiedDays(expectedDays)
+	}
+}
+
+// See journal/bugs/void-resolved-before-the-upgrade-counts-twice.md.
+func TestCopyOfAVoidThatAnEarlierReleaseResolvedIsNotSaved(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the copy has saved the resolved void`) {
+		return
+	}
+	s, void := newStoreBeforeConflicts(t), newVoidWithLines(firstLaneSaleID, "unknown", conflictSaleTime, 700)
+	s.relayTransactions(s.a, s.a, conflictSaleTime, void, newReturn("again", "unknown", conflictSaleTime, 700))
+	s.resolveRejections(void.ID)
+	clear(s.engine.rejected.RemovedConflicts) // 0.5.0 kept none.
+	s.tradeAndSync(4, 6)
+	s.requireDeleted(void.ID)
+	s.engine.state.Lanes.UnmarkedThrough = getTestDay(4)
+	s.confirmInRelay(s.b, s.a, conflictSaleTime, void)
+	s.b.confirmations[len(s.b.confirmations)-1].IsEstimate = true
+	if s.sendThrough(s.b).Accepted != 0 {
+		t.Error("the copy has saved the resolved void")
 	}
 }
