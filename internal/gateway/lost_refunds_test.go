@@ -128,3 +128,24 @@ func TestVoidOfARemovedConflictKeepsTheFirstSaleAfterDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestTotalsOfASalesDayEndNoGapOfALostRefundOfTheDayBefore(t *testing.T) {
+	for name, loseEntry := range map[string]func(*laneStore){
+		"takeover": func(s *laneStore) { s.takeOverAt(2*oneDay + time.Hour) },
+		"damage":   func(s *laneStore) { s.damageRejectedList(); s.syncAsNewProcess() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSyncedLaneStore(t)
+			s.postDirectly(newReturn("refund", "a33h0m0s-0", 23*time.Hour, 100))
+			s.reportUntil(2*oneDay, s.a, s.b)
+			s.syncAsNewProcess()
+			loseEntry(s)
+			s.reportUntil(3*oneDay, s.a, s.b)
+			s.closeWithCount(1, 40)
+			s.requireGaps("rejected_transactions 0..1")
+			s.sendThrough(s.a, newReturn("refund", "a33h0m0s-0", 23*time.Hour, 100))
+			s.closeWithCount(0, 41)
+			s.requireGaps("")
+		})
+	}
+}

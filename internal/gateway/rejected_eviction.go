@@ -136,11 +136,18 @@ func (e *engine) addClearedRefunds(gapDays daySet) {
 	}
 }
 
-// addPossibleRefund makes the gapDays in the window before day wait for the control totals of day. A lost refund of day
-// can have its sale on one of them, whose own totals do not count it. It can be a void that no lane replays.
+// listPossibleSaleDays returns the days that a refund of day can revise. A slow clock can date it before its sale.
+func (e *engine) listPossibleSaleDays(day cell.Day) daySet {
+	_, dayEnd := e.store.Calendar.GetDayBounds(day)
+	lastDay := e.getDay(dayEnd.Add(link.MaxRefundLead).Unix() - 1)
+	return daySet{{First: day - cell.Day(e.getWindowDaysOn(day)) - 1, Last: lastDay}}
+}
+
+// addPossibleRefund makes the gapDays that a lost refund of day can revise wait for the control totals of day, since
+// their own do not count it. It can be a void that no lane replays.
 func (e *engine) addPossibleRefund(day cell.Day, gapDays daySet) {
-	changedDays := gapDays.intersect(daySet{{First: day - cell.Day(e.getWindowDaysOn(day)) - 1, Last: day}})
-	if len(changedDays) == 0 || changedDays[0].First == day {
+	changedDays := gapDays.intersect(e.listPossibleSaleDays(day))
+	if len(changedDays.subtract(daySet{{First: day, Last: day}})) == 0 {
 		return
 	}
 	refunds := e.rejected.EvictedRefunds[day]

@@ -17,8 +17,8 @@ import (
 const (
 	// MaxVoidLead is how long before its original a void can be dated, since the clocks of two tills differ.
 	MaxVoidLead = 10 * time.Minute
-	// maxRefundLead is the same for a return. It is longer, since a wrong link only moves a refund to another day.
-	maxRefundLead = 24 * time.Hour
+	// MaxRefundLead is the same for a return. It is longer, since a wrong link only moves a refund to another day.
+	MaxRefundLead = 24 * time.Hour
 )
 
 // Index maps keys to log positions. Find may also return positions of other keys.

@@ -20,7 +20,7 @@ func (l *Linker) IsInWindow(refund, sale *Record) bool {
 
 // precedesSale reports whether refund is dated earlier than a till with a wrong clock would date a refund of sale.
 func precedesSale(refund, sale *Record) bool {
-	return refund.Time < sale.Time-int64(maxRefundLead/time.Second)
+	return refund.Time < sale.Time-int64(MaxRefundLead/time.Second)
 }
 
 // linkSale links a return or void to sale. One without a shopper takes that of its sale, whose purchase it concerns.
