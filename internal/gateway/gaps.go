@@ -100,6 +100,7 @@ func (e *engine) refreshCoverage() {
 	e.listOverdueVoids()
 	e.listDirectPosts()
 	e.addWaitingGaps()
+	e.listLateOriginals()
 	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
 	e.forgetEvictedRefunds(e.listReconciledDays())
 	e.rejected.forgetEvictedDays(e.listReconciledDays())

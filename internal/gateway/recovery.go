@@ -172,7 +172,9 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			HasUnlinkedVoid:   !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day]+received.EvictedVoidCount > 0,
 		}
 	}
+	unprovenDays := e.listUnprovenSaleDays()
 	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.getLongestEditedWindowDays())
+	e.noteRecoveredOriginals(unprovenDays)
 	for _, day := range e.state.Recovery.ListRefutedDays() {
 		e.markOutsideLanes(daySet{{First: day, Last: day}})
 	}

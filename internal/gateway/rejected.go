@@ -22,6 +22,8 @@ type rejectedList struct {
 	EvictedDays daySet `json:"evicted_days"`
 	// EvictedRefunds has, by their own days, the evicted returns and voids that would have changed other days.
 	EvictedRefunds map[cell.Day]evictedRefunds `json:"evicted_refunds,omitempty"`
+	// LateOriginalDays join EvictedRefunds at the next release. See late_originals.go.
+	LateOriginalDays daySet `json:"late_original_days,omitempty"`
 	// EvictedVoids has, by link.HashID of its original's id, the day of each evicted void that was waiting.
 	EvictedVoids map[uint64]cell.Day `json:"evicted_voids,omitempty"`
 	// DroppedVoidDays has the days of those for which EvictedVoids was full. Any earlier transaction can be an original.

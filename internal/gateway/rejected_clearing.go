@@ -13,6 +13,7 @@ import (
 // them.
 func (e *engine) listOriginalsOfRejections() error {
 	err := e.findRejectedOriginals()
+	e.listLateOriginals()
 	e.listRejectedDays()
 	return err
 }

@@ -246,6 +246,9 @@ func (e *engine) reportEvictedVoid(added *link.Record, now time.Time) {
 		return
 	}
 	e.addDroppedVoidGaps(added)
+	if e.state.Recovery.IsProven(added.Day) { // Otherwise added may be replayed.
+		e.noteLateOriginal(added.Day)
+	}
 	if len(e.rejected.EvictedVoids) == 0 {
 		return
 	}

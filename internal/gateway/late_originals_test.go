@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+func TestLateOriginalOfALostRefundIsAGap(t *testing.T) {
+	takeOver := func(s *laneStore) { s.replaceDisk(nil) }
+	for name, scenario := range map[string]struct {
+		loseEntry                 func(*laneStore)
+		isLaneCutOff, isAfterLoss bool
+	}{
+		"takeover beside a missing lane": {loseEntry: takeOver, isLaneCutOff: true},
+		"sale within the replay":         {loseEntry: takeOver},
+		"sale after the replay":          {loseEntry: takeOver, isAfterLoss: true},
+		"damage":                         {loseEntry: (*laneStore).damageRejectedList, isAfterLoss: true},
+	} {
+		for _, hasOriginal := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", hasOriginal=", hasOriginal), func(t *testing.T) {
+				s := newLaneStore(t)
+				s.tradeInBothLanes(9 * time.Hour)
+				s.syncAsNewProcess()
+				outboxes := []*testOutbox{s.a, s.b}
+				if scenario.isLaneCutOff {
+					outboxes = outboxes[:1]
+				}
+				s.a.lines = append(s.a.lines, newSales("next", 20, oneDay+9*time.Hour)...)
+				s.reportUntil(directPostTime+30*time.Minute, outboxes...)
+				refund := newReturn("refund", "late-0", directPostTime, 100)
+				if _, err := s.Ingest(encodeLines(t, []simulate.Transaction{refund}), false); err == nil {
+					t.Fatal("Ingest accepts a direct post")
+				}
+				s.reportUntil(2*oneDay, outboxes...)
+				s.syncAsNewProcess()
+				s.reportUntil(2*oneDay+time.Minute, outboxes...) // The outboxes drop the doubts from before the release.
+				scenario.loseEntry(s)
+				s.syncAsNewProcess()
+				if scenario.isAfterLoss {
+					s.reportUntil(2*oneDay+2*time.Hour, s.a, s.b)
+				}
+				if !hasOriginal {
+					s.reportUntil(3*oneDay, s.a, s.b)
+					s.requireGaps("rejected_transactions 1..1")
+					return
+				}
+				s.sendThrough(s.b, newSales("late", 20, 12*time.Hour)...)
+				if s.hasGapOnDay(0) && scenario.isAfterLoss {
+					t.Error("the gap of day 0 precedes the release, and times the late sales")
+				}
+				s.restart(s.disk.CopyAfterPowerLoss(nil))
+				s.reportUntil(3*oneDay, s.a, s.b)
+				s.closeWithCount(0, 60)
+				s.requireGaps("rejected_transactions 0..1")
+				s.sendThrough(s.a, refund)
+				s.closeWithCount(1, 21)
+				s.requireGaps("")
+			})
+		}
+	}
+}
