@@ -25,7 +25,7 @@ func (m *storeModel) hasCaveatCause(state *storeState, caveat *wire.Caveat) bool
 		return false // Only earlier releases write these.
 	case wire.Caveat_UNVERIFIED:
 		return m.hasCauses(state, caveat,
-			causeFirstDay, causeDowntime, causeLostRefunds, causeLostVoids, causeRejection, causeReplay)
+			causeFirstDay, causeDowntime, causeLostRefunds, causeLostVoids, causeRejection, causeReplay, causeDifferingRefunds)
 	case wire.Caveat_UNALLOCATED_REPLAY:
 		return m.hasCauses(state, caveat, causeLostSales)
 	case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:

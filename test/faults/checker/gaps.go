@@ -15,6 +15,7 @@ const (
 	reasonSecondGateway   = "second_gateway"
 	reasonCleared         = "cleared"
 	reasonRejected        = "rejected_transactions"
+	reasonMismatch        = "control_total_mismatch"
 	reasonClearedSilence  = "cleared_silence"
 
 	minUsualCount        = 30

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -128,12 +129,27 @@ func (t *till) computeControlTotals(startDay, lastDay int) map[int]map[string]in
 	return fieldsByDay
 }
 
+type closeReply struct {
+	Version         uint64
+	DifferingFields []string         `json:"differing_fields"`
+	Differences     map[string]int64 // Nil for a remote caller.
+}
+
+// hasDifferingRefunds reports whether refund_cents differs, or transaction_count by more than footfall explains.
+func (r closeReply) hasDifferingRefunds() bool {
+	return slices.Contains(r.DifferingFields, "refund_cents") || slices.Contains(r.DifferingFields, "transaction_count") &&
+		(r.Differences == nil || r.Differences["transaction_count"] != r.Differences["footfall"])
+}
+
+func newDifferingRefundsCause(day int, sentAt time.Time) cause {
+	days := newDaySpan(day-2*correctionWindowDays, day-1)
+	return cause{Kind: causeDifferingRefunds, StartedAt: sentAt, AllowedDays: days}
+}
+
 func (t *till) closeDay(ctx context.Context, day int, controlTotals map[string]int64) (hasMismatch bool, err error) {
-	t.Resolutions = append(t.Resolutions, resolution{day, day, false, time.Now()})
-	var reply struct {
-		Version     uint64
-		Differences map[string]int64
-	}
+	sentAt := time.Now()
+	t.Resolutions = append(t.Resolutions, resolution{day, day, false, sentAt})
+	var reply closeReply
 	path := "/v1/days/" + formatDay(day) + "/close"
 	body, _ := json.Marshal(controlTotals) // The type always encodes.
 	if _, err := t.gateway.retryRequest(ctx, http.MethodPost, path, body, &reply); err != nil {
@@ -141,6 +157,9 @@ func (t *till) closeDay(ctx context.Context, day int, controlTotals map[string]i
 	}
 	if len(reply.Differences) > 0 {
 		t.session.faultLog.Println("control total mismatch", t.store.ID, date(day), reply.Differences)
+	}
+	if reply.hasDifferingRefunds() {
+		t.addCause(newDifferingRefundsCause(day, sentAt))
 	}
 	t.recordVersion(t.gateway, reply.Version)
 	return len(reply.Differences) > 0, nil

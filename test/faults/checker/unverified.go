@@ -25,6 +25,9 @@ const (
 	causeLostVoids = "lost voids"
 	causeRejection = "rejection"
 	causeReplay    = "replay"
+	// causeDifferingRefunds is a close of the day after AllowedDays, whose totals differed in refunds or voids. It allows
+	// those days only in the versions that have that day unresolved.
+	causeDifferingRefunds = "differing refunds"
 )
 
 // cause is an event after which a gateway cannot know that it has each transaction of some days exactly once.
@@ -53,6 +56,12 @@ func (s *storeState) hasCaveat(kind wire.Caveat_Kind, day int) bool {
 
 func (s *storeState) isUnverified(day int) bool { return s.hasCaveat(wire.Caveat_UNVERIFIED, day) }
 
+// isUnresolved reports whether day has a mismatch or an unverified mark, or a clearing that has discarded its totals.
+func (s *storeState) isUnresolved(day int) bool {
+	reasons := listSummaryReasons(s.summary, day)
+	return s.isUnverified(day) || slices.Contains(reasons, reasonMismatch) || slices.Contains(reasons, reasonCleared)
+}
+
 // findLinkedDays returns the days that late postings link to day. They are verified only together.
 func findLinkedDays(summary *wire.Summary, day int) daySpan {
 	first, last := day, day
@@ -72,7 +81,8 @@ func (m *storeModel) hasCauses(state *storeState, caveat *wire.Caveat, kinds ...
 		if !slices.ContainsFunc(m.Causes, func(next cause) bool {
 			return slices.Contains(kinds, next.Kind) && next.StartedAt.Before(state.firstSeenAt) &&
 				next.AllowedDays.From <= linked.To && linked.From <= next.AllowedDays.To &&
-				(next.Kind != causeLostVoids || m.hasHadRefunds(linked, state.getVersion()))
+				(next.Kind != causeLostVoids || m.hasHadRefunds(linked, state.getVersion())) &&
+				(next.Kind != causeDifferingRefunds || state.isUnresolved(int(next.AllowedDays.To)+1))
 		}) {
 			return false
 		}

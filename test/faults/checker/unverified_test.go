@@ -28,7 +28,9 @@ var plantedUnverifiedErrors = []plantedError{
 	{"day is unverified despite tills_retry", checkCoverage, func(e historyEditor) {
 		e.addCaveat(retryingIndex, wire.Caveat_UNVERIFIED, firstDay+1)
 	}},
-	{"window is unverified without a loss", checkCoverage, func(e historyEditor) { e.deleteCauses(causeLostRefunds) }},
+	{"window is unverified without a loss", checkCoverage, func(e historyEditor) {
+		e.deleteCauses(causeLostRefunds, causeDifferingRefunds)
+	}},
 	{"replay is unallocated without a loss", checkCoverage, func(e historyEditor) {
 		e.addCaveat(reliableIndex, wire.Caveat_UNALLOCATED_REPLAY, firstDay)
 	}},
@@ -104,5 +106,47 @@ func TestDeferredMarkOfAShutDayIsRequiredAfterARestart(t *testing.T) {
 	if report := model.report; report.violationCounts[checkUnverified] != 1 ||
 		report.eventCounts["deferred_marks_required_after_a_restart"] != 1 {
 		t.Errorf("the violations are %v and the events %v, expected one of each", report.violationCounts, report.eventCounts)
+	}
+}
+
+func TestDifferingRefundsAllowTwoWindowsWhileTheirDayIsUnresolved(t *testing.T) {
+	const day, firstAllowedDay = firstDay + 70, firstDay + 70 - 2*correctionWindowDays
+	sentAt := time.Unix(10, 0)
+	model := &storeModel{}
+	model.Causes = []cause{newDifferingRefundsCause(day, sentAt)}
+	for name, test := range map[string]struct {
+		first, last int32
+		reason      wire.Gap_Reason
+		seenAfter   time.Duration
+		isAllowed   bool
+	}{
+		"two windows":       {firstAllowedDay, day - 1, wire.Gap_CONTROL_TOTAL_MISMATCH, time.Second, true},
+		"cleared day":       {firstAllowedDay, day - 1, wire.Gap_CLEARED, time.Second, true},
+		"earlier day":       {firstAllowedDay - 1, day - 1, wire.Gap_CONTROL_TOTAL_MISMATCH, time.Second, false},
+		"mismatched day":    {day, day, wire.Gap_CONTROL_TOTAL_MISMATCH, time.Second, false},
+		"before the totals": {day - 1, day - 1, wire.Gap_CONTROL_TOTAL_MISMATCH, -time.Second, false},
+		"ended mismatch":    {day - 1, day - 1, wire.Gap_REJECTED_TRANSACTIONS, time.Second, false},
+	} {
+		caveat := &wire.Caveat{First: test.first, Last: test.last, Kind: wire.Caveat_UNVERIFIED}
+		state := &storeState{firstSeenAt: sentAt.Add(test.seenAfter), summary: &wire.Summary{
+			Gaps: []*wire.Gap{{First: day, Last: day, Reason: test.reason}}, Caveats: []*wire.Caveat{caveat},
+		}}
+		if isAllowed := model.hasCaveatCause(state, caveat); isAllowed != test.isAllowed {
+			t.Errorf("%s: hasCaveatCause returned %t, expected %t", name, isAllowed, test.isAllowed)
+		}
+	}
+}
+
+func TestMissingSalesAreNoDifferingRefunds(t *testing.T) {
+	reply := closeReply{
+		DifferingFields: []string{"footfall", "sales_cents", "transaction_count"},
+		Differences:     map[string]int64{"footfall": 2, "sales_cents": 500, "transaction_count": 2},
+	}
+	if reply.hasDifferingRefunds() {
+		t.Errorf("hasDifferingRefunds is true for %v, expected false", reply.Differences)
+	}
+	reply.Differences["transaction_count"]++
+	if !reply.hasDifferingRefunds() {
+		t.Errorf("hasDifferingRefunds is false for %v, expected true", reply.Differences)
 	}
 }
