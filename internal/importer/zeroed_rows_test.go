@@ -21,3 +21,18 @@ func TestImportRefusesZeroedRowsOfACSVFile(t *testing.T) {
 		newTestStore(t, testCatalog).withTrust().checkImport("1400", "", linkMapping, start+padded)
 	}
 }
+
+func TestImportRefusesAZeroedSectorInTheLastColumn(t *testing.T) {
+	start := strings.TrimSuffix(linkHeader, "\n") + ",Item\n1,1,2027-01-01 10:00:07,,milk,1,7.00,sale,,,,Milk\n" +
+		"1,2,2027-01-01 10:10:07,,milk,1,7.00,sale,,,,Tea"
+	zeroed := strings.Repeat("\x00", 256) // A decoded sector of UTF-16.
+	for _, end := range []string{zeroed[:16], zeroed, zeroed + "\n"} {
+		_, err := newTestStore(t, testCatalog).readFiles(linkMapping, start+end)
+		if err == nil || !strings.Contains(err.Error(), "line 3 has NUL bytes") {
+			t.Errorf("an end of %d bytes returned %v, expected a refusal of line 3", len(end), err)
+		}
+	}
+	for _, padding := range []string{"\x00", zeroed[:255] + "\n"} {
+		newTestStore(t, testCatalog).withTrust().checkImport("1400", "", linkMapping, start+padding)
+	}
+}

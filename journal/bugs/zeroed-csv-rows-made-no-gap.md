@@ -6,7 +6,7 @@
 
 **Cause.** The NUL bytes became a prefix of the next row's first field, which the mapping did not read.
 
-**Fix.** A line with a run of 16 NUL bytes is malformed, and can stand for any refund. A run under 512 bytes that ends a field is a till's padding. Rejecting every NUL byte was not chosen, since it would reject each row of a till that pads its fields or terminates its strings.
+**Fix.** A line with a run of 16 NUL bytes is malformed, and can stand for any refund. A run [under 256 characters](zeroed-sector-passed-for-padding.md) that ends a field is a till's padding. Rejecting every NUL byte was not chosen, since it would reject each row of a till that pads its fields or terminates its strings.
 
 **Cost.** The first row after the run is rejected with it, and so are the receipts that it can belong to.
 

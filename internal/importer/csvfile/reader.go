@@ -52,6 +52,8 @@ type csvReader struct {
 	identity rowIdentity
 	// rowCurrency is the last currency mark in the amounts of the row that AddLine reads.
 	rowCurrency string
+	// hasTrailingNULs is set if the last row that was read ends with minZeroedRun.
+	hasTrailingNULs bool
 	// blockSum restarts at each header and at each row that equals it.
 	blockSum, fileSum rowSum
 }
@@ -87,7 +89,7 @@ func Read(s *receipt.Source) (err error) {
 		}
 		switch {
 		case errors.Is(err, io.EOF):
-			if err := r.checkLastRow(); err != nil {
+			if err := cmp.Or(r.checkZeroedEnd(), r.checkLastRow()); err != nil {
 				return err
 			}
 			r.finishExport()

@@ -14,10 +14,12 @@ func TestZeroedRowsOfACSVJournalAreAGap(t *testing.T) {
 		return rows
 	}
 	zeroed := strings.Repeat("\x00", len(formatItemRows("Milk", 3)))
+	sector := strings.Repeat("\x00", 256) // Decoded from UTF-16.
 	for text, isLost := range map[string]bool{
 		zeroed + formatItemRows("Milk", 4):        true,
 		zeroed + formatItemRows("", 4):            true,
 		"Mi" + zeroed + formatItemRows("Milk", 4): true,
+		formatItemRows("Mi"+sector, 4):            true,
 		formatItemRows("Milk"+zeroed, 4):          false, // A till pads its fields.
 		"\x00" + formatItemRows("Milk", 4):        false, // A till ends its strings.
 	} {
