@@ -19,3 +19,4 @@ An independent tester (a model) found it.
 A pair that the logs have lost, by rotation or with a disk, stays unknown. The command prints a notice if it finds no subject.
 
 **Tests.** `access.TestRevocationCoversTheSubjectsOfTheAuditLog` and `audit.FuzzReadUsers`.
+`access.TestRevocationCoversASubjectThatTheAuditLogHasLost` is expected to fail: nothing then links her name with her subject.

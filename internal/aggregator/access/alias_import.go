@@ -22,14 +22,16 @@ func (a *Authenticator) ImportAliases(ctx context.Context, directory string, log
 	if err != nil {
 		logger.Warn("cannot read all users of the audit log; revoke their subjects with their names", "error", err)
 	}
+	digests := map[string][]string{}
 	for user := range users {
-		name := strings.TrimPrefix(user.Token, "user:")
-		for name != user.Subject && ctx.Err() == nil &&
-			a.SignIn.RecordAliases(user.Subject, digestNames(catalog, name, user.Token)) != nil {
-			select {
-			case <-ctx.Done():
-			case <-time.After(importRetryDelay):
-			}
+		if name := strings.TrimPrefix(user.Token, "user:"); name != user.Subject {
+			digests[user.Subject] = append(digests[user.Subject], digestNames(catalog, name, user.Token)...)
+		}
+	}
+	for ctx.Err() == nil && a.SignIn.RecordAliases(digests) != nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(importRetryDelay):
 		}
 	}
 }

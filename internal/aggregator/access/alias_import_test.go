@@ -1,6 +1,7 @@
 package access
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/signin"
+	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -41,4 +44,36 @@ func TestRevocationCoversTheSubjectsOfTheAuditLog(t *testing.T) {
 	p.expectAccess("her token without a name", p.signToken(nil), false)
 	p.expectAccess("another user's token", p.signToken(claims{"sub": "ann"}), true)
 	p.expectAccess("an unknown user's token without iat", p.signToken(claims{"sub": "job", "iat": nil}), true)
+}
+
+// countingNode counts the exchanges of a table, each of which reads the catalog once.
+type countingNode struct {
+	soleNode
+	exchangeCount int
+}
+
+func (n *countingNode) GetCatalog() *chain.Catalog {
+	n.exchangeCount++
+	return n.catalog
+}
+
+func TestAliasImportWritesInBatches(t *testing.T) {
+	const userCount = 600
+	p, directory := startMockProvider(t, ""), t.TempDir()
+	var content []byte
+	for index := range userCount {
+		content = fmt.Appendf(content, `{"token":"user:%d@example.com","subject":"%d","outcome":"ok"}`+"\n", index, index)
+	}
+	p.requireNoError(os.WriteFile(filepath.Join(directory, "requests-v1.jsonl"), content, 0o600))
+	node := &countingNode{soleNode: soleNode{catalog: p.catalog}}
+	table, err := userdata.Open(node, t.TempDir(), slog.Default())
+	p.requireNoError(err)
+	t.Cleanup(func() { table.Close() })
+	p.tokens.SignIn = signin.NewService("operator", "", table)
+	for range 2 { // The second import writes nothing.
+		p.tokens.ImportAliases(t.Context(), directory, slog.Default())
+		if aliasCount := len(table.GetEntries()); aliasCount != 2*userCount || node.exchangeCount != 2 {
+			t.Fatalf("%d writes saved %d aliases, expected 2 and %d", node.exchangeCount, aliasCount, 2*userCount)
+		}
+	}
 }

@@ -38,7 +38,8 @@ func (a *Authenticator) findUser(ctx context.Context, index *tokenIndex, token, 
 	principal = newUserPrincipal(index, identity)
 	// Only members of the chain's groups get entries, which bounds the table.
 	if identity.Name != identity.Subject && len(identity.Groups) > 0 {
-		err := a.SignIn.RecordAliases(identity.Subject, digestNames(index.catalog, identity.Name, principal.Name))
+		digests := digestNames(index.catalog, identity.Name, principal.Name)
+		err := a.SignIn.RecordAliases(map[string][]string{identity.Subject: digests})
 		if err != nil && principal.denial == nil {
 			return principal, err
 		}

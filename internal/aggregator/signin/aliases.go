@@ -4,8 +4,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/wire"
 )
+
+// maxAliasesPerWrite keeps a request near 80 KB. Each write saves the whole table on every aggregator.
+const maxAliasesPerWrite = 1000
 
 // An alias links a subject with the digest of a name that one of its tokens has had. The operator revokes a name, and
 // other tokens of the same subject may have another name, or none.
@@ -28,13 +32,23 @@ func (s *Service) ListSubjects(nameDigest string) ([]string, error) {
 	return subjects, nil
 }
 
-// RecordAliases saves on a majority those aliases of subject that this aggregator lacks.
-func (s *Service) RecordAliases(subject string, nameDigests []string) error {
-	for _, digest := range nameDigests {
-		if key := formatAliasKey(subject, digest); s.table.GetEntries()[key] == nil {
-			if err := s.table.Put(key, &wire.UserEntry{}); err != nil {
-				return err
+// RecordAliases saves on a majority those aliases that this aggregator lacks.
+func (s *Service) RecordAliases(nameDigestsBySubject map[string][]string) error {
+	var missingKeys []string
+	for subject, digests := range nameDigestsBySubject {
+		for _, digest := range digests {
+			if key := formatAliasKey(subject, digest); s.table.GetEntries()[key] == nil {
+				missingKeys = append(missingKeys, key)
 			}
+		}
+	}
+	for keys := range slices.Chunk(missingKeys, maxAliasesPerWrite) {
+		entries := userdata.Entries{}
+		for _, key := range keys {
+			entries[key] = &wire.UserEntry{}
+		}
+		if err := s.table.PutAll(entries); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -23,8 +23,10 @@ const (
 )
 
 // Put returns nil once a majority has saved entry, or one that replaces it. After an error it may still take effect.
-func (t *Table) Put(key string, entry *wire.UserEntry) error {
-	entries := Entries{key: entry}
+func (t *Table) Put(key string, entry *wire.UserEntry) error { return t.PutAll(Entries{key: entry}) }
+
+// PutAll is Put for several entries in one write. They must reach a peer within peerTimeout.
+func (t *Table) PutAll(entries Entries) error {
 	saveErr := t.saveEntries(entries)
 	if err := t.exchangeEntries(entries, saveErr == nil); err != nil {
 		return cmp.Or(saveErr, err)
