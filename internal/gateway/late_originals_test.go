@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -60,5 +61,24 @@ func TestLateOriginalOfALostRefundIsAGap(t *testing.T) {
 				s.requireGaps("")
 			})
 		}
+	}
+}
+
+// See journal/bugs/late-original-of-a-lost-refund-is-no-gap.md.
+func TestLateOriginalOfALostVoidIsAGapAfterTotalsWithoutACount(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is exact without its void`) {
+		return
+	}
+	s := newSyncedLaneStore(t)
+	s.postDirectly(newVoid("void", "late-0", directPostTime))
+	s.reportUntil(2*oneDay, s.a, s.b)
+	s.syncAsNewProcess()
+	s.sendHeartbeats()
+	s.takeOverAt(2*oneDay + time.Hour)
+	s.closeWithTotals(1, 4000, 0, 40)
+	s.sendThrough(s.b, newSales("late", 20, 12*time.Hour)...)
+	s.reportUntil(4*oneDay, s.a, s.b)
+	if !s.isFlagged(0) {
+		t.Error("day 0 is exact without its void")
 	}
 }

@@ -8,3 +8,4 @@
 - **Wrong guess.** Comparing the sums only when a day becomes proven. By reading, an unproven day can release its gain, which a second takeover then adopts.
 - **Cost.** While such a gap lasts, an unrelated late sale of the window before it makes its day a gap until the later day's `transaction_count` agrees. After a takeover, so does a sale that the adopted version lacked. The unreleased format of `rejected` gains `late_original_days`.
 - **Test.** `gateway.TestLateOriginalOfALostRefundIsAGap`
+- **Still open.** If the lost entry is a void, and totals without `transaction_count` end its day's gap before the original arrives, nothing flags the original's day: `gateway.TestLateOriginalOfALostVoidIsAGapAfterTotalsWithoutACount`. No fix was built. Keeping each lost day until its count agrees would flag the late sales of stores that send only amounts.
