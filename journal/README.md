@@ -167,6 +167,8 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [A replay changes no settled day](decisions/replay-changes-no-settled-day.md)
 - [Outboxes keep resolutions and deletions](decisions/outboxes-keep-resolutions-and-deletions.md)
 - [Lanes prove only what they deliver](decisions/sources-outside-lanes.md)
+- [History announces its old days before it is saved](decisions/announcing-history.md)
+- [Totals that differ in refunds flag the earlier days](decisions/totals-flag-earlier-days.md)
 - [The catalog records lane edits](decisions/lane-edits-in-the-catalog.md)
 - [Retention does not wait for a lane](decisions/retention-beside-late-lanes.md)
 - [The days of a line that is not applied](decisions/days-of-an-unapplied-line.md)
@@ -199,6 +201,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Single sign-on](decisions/single-sign-on.md)
 - [What a token sees, and where it goes](decisions/token-confinement.md)
 - [Which tokens a revoked name ends](decisions/user-aliases.md)
+- [Each start imports the aliases of the audit log](decisions/aliases-from-the-audit-log.md)
 
 ### Dashboard, exports and estimates
 

@@ -136,7 +136,7 @@ func TestTakeoverFlagsTheDayOfASecondImport(t *testing.T) {
 	}
 }
 
-// See journal/bugs/takeover-forgets-an-import-into-an-old-day.md.
+// See journal/bugs/takeover-forgets-a-second-import.md.
 func TestTakeoverBeforeTheNextHeartbeatFlagsTheOldDayOfASecondImport(t *testing.T) {
 	if !takeOverAfterSecondImport(t, 40*oneDay, false).isFlagged(1) {
 		t.Error("day 1 is exact without the second import")

@@ -1,6 +1,6 @@
 # An upgrade refused everyone's new tokens without `iat`
 
-An independent tester (a model) found this regression of the [doubt about a revocation by 0.5.0](restore-loses-aliases-of-a-revoked-user.md).
+An independent tester (a model) found this regression of the [doubt about a revocation by 0.5.0](old-revocation-missed-tokens-without-a-name.md).
 
 **Symptom.** For 7 days after such a revocation, each new access token without `iat` got 401 "sign in again". Neither a new token nor a repeated command helped, and no manual said so.
 

@@ -13,6 +13,6 @@ The operator knows a person's name. Only the subject is in all of her tokens.
 Costs: two entries of 39 bytes and the subject for each user and name, which never expire and count toward the 16 MiB of store lists. A user's first token waits for two writes to a majority.
 A token that is older than any user revocation needs a majority within 3 s, as a session does. Nothing was timed.
 
-Each start also [imports the pairs of the audit log](../bugs/revocation-misses-a-subject-from-before-the-upgrade.md).
+Each start also [imports the pairs of the audit log](aliases-from-the-audit-log.md).
 
 A name that no aggregator has seen cannot be resolved. The audit log then has only the subject, which the manual tells the operator to use.
