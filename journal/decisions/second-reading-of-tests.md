@@ -112,3 +112,20 @@ Each old input still fails, and is now a marked test with a row in the README.
 - fb4b68448 drops the longer delay from the test of a pending receipt, and puts a restart before the renamed lane's return. dd32c572a puts one before the rotated copy.
 - 6f2bd2e1d also lists the other store in `TestChangedStoreValueInAJournalOfTheWholeChainIsNoticed`, and makes a file that is ordered by store wait for the mapping.
 - e629dc9b3 gives the marked `TestReplayFlagsAResolvedRejectionOfAnOpenDay` another input, which is harder.
+
+## The changes after d4619b02
+
+Another second reader (a model), who wrote none of them, read each change to an existing test or to the checker from d4619b02 to 84cd8b1c. None hides a bug. Verdicts are from reading, unless a row names a run.
+
+| Change | As strict? | Reason |
+|---|---|---|
+| 7edb3976f: `TestRestoredStoreIsPartialUntilItsGatewayReconnects` expects an inexact first day for its old input. | Yes | The old expectation [required a bug](../bugs/mismatched-refund-leaves-sale-day-exact.md). The case without returns keeps every old assertion, and the other now requires the flag. Only the first compares that day's cents, since `requireDay` does so for exact days. Both passed. |
+| 441cc9c13: `TestUpgradedGatewayKeepsItsGapsAndUsualHours` expects an inexact day 2 after the upgrade, for its old input. | Yes | A run that logged the lost afternoon showed 12 returns, 3 of them of day 2's sales, so that day was wrongly exact. The case without returns keeps the old assertions, and both passed. |
+| e28994442: the fault checker accepts flags on the two windows before totals that differ in refunds (seed 1). | Looser, and right | That is the documented rule, and no check of an amount changed. The cause needs such a reply, and lapses when its day is resolved. It trusts the gateway's reply and does not require the flags, so the checker finds neither a wrong difference nor a missing flag of this rule. It also excuses those windows while that day is unverified for another reason. |
+| Its planted error of a window without a loss deletes the new cause too. | Yes | The planted history must still be refused. |
+| 90e0ad99d deletes the marked `TestTakeoverBeforeThePeersPollFlagsAFailedDirectPost`. | Yes | `TestTakeoverWithoutAPollFlagsAFailedDirectPost` has the same body and mark. |
+| 6a8d08f59 gives the tests of busy stores more clock resolutions, and one of them a random offset. | Yes | Both keep the second and the minute, and their assertions. The offset's draw changes how the receipts are split between terminals. |
+| 536a1500e replaces the resolution of 15 s with 13 s, which its message does not state. | Yes | The old input passed. The 10 s and 30 s cases cover ticks that divide a minute. |
+| f727f7db5 runs at most 13 tests of a package at once. | Yes | No timeout, seed or workload changed. It [lowers the contention](../bugs/fault-cases-time-out-on-a-slow-machine.md) on 26 or more cores, and no run has shown that to be the cause of the two timeouts. |
+
+The other commits only add tests or cases.
