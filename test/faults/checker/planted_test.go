@@ -198,8 +198,12 @@ var plantedErrors = []plantedError{
 	}},
 	{"answer ignores a category's move", checkAnswer, func(e historyEditor) {
 		for _, wrong := range e.Answers {
-			if e.findCatalog(wrong.ChainRevision) == e.Catalogs[0] {
+			// The two catalogs differ only by the move. The few answers before it may all omit that category.
+			switch e.findCatalog(wrong.ChainRevision) {
+			case e.Catalogs[0]:
 				wrong.ChainRevision = e.Catalogs[1].Revision
+			case e.Catalogs[1]:
+				wrong.ChainRevision = e.Catalogs[0].Revision
 			}
 		}
 	}},
