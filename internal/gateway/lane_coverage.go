@@ -38,6 +38,9 @@ type laneState struct {
 	// UnmarkedThrough is the last day of which a gateway of 0.5.0 may have judged a line, or 0. It has marked no
 	// rejection, and noted no window.
 	UnmarkedThrough cell.Day `json:"unmarked_through,omitzero"`
+	// UnmarkedTime is the last time at which 0.5.0 is known to have run on this disk, in Unix seconds, or 0. If 0.5.0 has
+	// removed a rejected entry, it is over maxClaimLag later, so that each relay is behind until it claims again.
+	UnmarkedTime int64 `json:"unmarked_time,omitempty"`
 	// WindowDays is the correction window as of the last noteWindowEdit, or 0.
 	WindowDays int `json:"window_days,omitempty"`
 	// UnexpectedDays have a line of a lane that is not expected on them, or may lack a direct post that failed. The next

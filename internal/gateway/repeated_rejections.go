@@ -12,6 +12,9 @@ import (
 	"github.com/storesum/storesum/internal/gateway/link"
 )
 
+// maxClaimLag bounds the age of the last claim of a connected relay.
+const maxClaimLag = time.Minute
+
 // checkRepeatedConflict rejects added, whose id is free, if it was a conflict when its lane confirmed it. Retention has
 // since deleted the id's owner.
 func (e *engine) checkRepeatedConflict(added *link.Record, arrived *arrival) *Rejection {
@@ -69,6 +72,17 @@ func (e *engine) isConfirmationClaimed(arrived *arrival) bool {
 	return e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
 }
 
+// noteUnmarkedTime sets UnmarkedTime at the upgrade, after openLog has read the last clock and cursors of 0.5.0.
+func (e *engine) noteUnmarkedTime() {
+	for _, cursor := range e.state.Lanes.Cursors {
+		lastTime := maxTime(e.savedClock, cursor.GetThrough())
+		if e.rejected.LastSequence > int64(len(e.rejected.Entries)) { // A removed entry may follow each last claim.
+			lastTime = lastTime.Add(maxClaimLag + time.Second)
+		}
+		e.state.Lanes.UnmarkedTime = max(e.state.Lanes.UnmarkedTime, lastTime.Unix())
+	}
+}
+
 // mayRepeatUnmarkedRejection reports whether 0.5.0, which left no mark, may have rejected added on this disk. It came
 // either from the lane that now repeats it, or from the peer of a relay that was behind. An estimate or a line's own
 // time can precede its confirmation, so a claim says nothing of a recent line.
@@ -86,7 +100,13 @@ func (e *engine) mayRepeatUnmarkedRejection(member *batch, added *link.Record, a
 		return true
 	}
 	ownThrough := cursors[header.Lane].GetThrough() // It is zero in a successor's first replay, which repeats nothing.
-	return header.CopyCount != 0 && !ownThrough.IsZero() && slices.ContainsFunc(e.store.Lanes, func(peer chain.Lane) bool {
+	if header.CopyCount == 0 || ownThrough.IsZero() {
+		return false
+	}
+	// A relay that has kept up until 0.5.0 stopped has no line left that its peer delivered to 0.5.0.
+	stopTime := time.Unix(e.state.Lanes.UnmarkedTime, 0)
+	isBehind := stopTime.Sub(ownThrough) > maxClaimLag || second.Before(stopTime) && !isCovered(header.Lane)
+	return isBehind && slices.ContainsFunc(e.store.Lanes, func(peer chain.Lane) bool {
 		isAhead := !isCovered(header.Lane) || cursors[peer.ID].GetThrough().Sub(ownThrough) > clockTolerance
 		return cursors[peer.ID].CopyCount != 0 && isCovered(peer.ID) && isAhead
 	})

@@ -224,11 +224,11 @@ func TestLateLineInAConflictRangeOfOtherIDsIsSavedAndFlagged(t *testing.T) {
 func TestLateRelayFlagsALineThatAnEarlierReleaseMayHaveRejectedFromItsPeer(t *testing.T) {
 	for hasPeerClaimed, expectedDays := range map[bool]string{true: "3..3", false: ""} {
 		s := newStoreBeforeConflicts(t)
-		s.engine.state.Lanes.UnmarkedThrough = getTestDay(4)
 		s.advanceTo(conflictSaleTime + 30*time.Minute)
 		if hasPeerClaimed {
 			s.sendThrough(s.a)
 		}
+		s.upgradeFromUnmarkedLog()
 		s.confirmInRelay(s.b, s.b, conflictSaleTime-time.Minute, newSale("resolved", conflictSaleTime, 700))
 		s.b.confirmations[len(s.b.confirmations)-1].IsEstimate = true
 		s.sendThrough(s.b)

@@ -101,6 +101,7 @@ func (e *engine) upgradeState() error {
 		e.markDroppedQuarantine()
 	}
 	e.noteUnmarkedRejections()
+	e.noteUnmarkedTime()
 	e.upgradeUnmatchedRefunds()
 	e.state.Version, e.needsCheckpoint = stateVersion, true
 	return errors.Join(e.upgradeVerdicts(), e.upgradeOrigins())
