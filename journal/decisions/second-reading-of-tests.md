@@ -115,7 +115,7 @@ Each old input still fails, and is now a marked test with a row in the README.
 
 ## The changes after d4619b02
 
-Another second reader (a model), who wrote none of them, read each change to an existing test or to the checker from d4619b02 to 7625b6e0. None hides a bug. Verdicts are from reading, unless a row names a run.
+Another second reader (a model), who wrote none of them, read each change to an existing test or to the checker from d4619b02 to 3f5223c6. None hides a bug. Verdicts are from reading, unless a row names a run.
 
 | Change | As strict? | Reason |
 |---|---|---|
@@ -124,6 +124,7 @@ Another second reader (a model), who wrote none of them, read each change to an 
 | e28994442: the fault checker accepts flags on the two windows before totals that differ in refunds (seed 1). | Looser, and right | That is the documented rule, and no check of an amount changed. The cause needs such a reply, and lapses when its day is resolved. It trusts the gateway's reply and does not require the flags, so the checker finds neither a wrong difference nor a missing flag of this rule. It also excuses those windows while that day is unverified for another reason. |
 | Its planted error of a window without a loss deletes the new cause too. | Yes | The planted history must still be refused. |
 | 7625b6e04 plants the error of a category's move in the answers after the move too. | Lighter, and right | The answers before it may all omit that category, and then nothing was wrong. The test no longer shows that the checker notices the error in those alone. No check of the product changed. |
+| 3f5223c68 upgrades the directory in the test of a late relay, instead of setting `UnmarkedThrough`. | Yes | The old body failed in a run, since it has no `unmarked_time`. That is the state of a disk that 0.5.0 never ran on, which the new rule exempts. The expectations are the same. I did not test a takeover onto such a disk. |
 | 90e0ad99d deletes the marked `TestTakeoverBeforeThePeersPollFlagsAFailedDirectPost`. | Yes | `TestTakeoverWithoutAPollFlagsAFailedDirectPost` has the same body and mark. |
 | 6a8d08f59 gives the tests of busy stores more clock resolutions, and one of them a random offset. | Yes | Both keep the second and the minute, and their assertions. The offset's draw changes how the receipts are split between terminals. |
 | 536a1500e replaces the resolution of 15 s with 13 s, which its message does not state. | Yes | The old input passed. The 10 s and 30 s cases cover ticks that divide a minute. |
