@@ -14,7 +14,7 @@ func (e *engine) listLostRefundDays(saleDay cell.Day) (days []cell.Day) {
 		return nil
 	}
 	for day := range e.rejected.EvictedDays.intersect(daySet{{First: saleDay + 1, Last: today}}).iterateDays {
-		if e.listPossibleSaleDays(day).contains(saleDay) {
+		if !e.rejected.RefundFreeDays.contains(day) && e.listPossibleSaleDays(day).contains(saleDay) {
 			days = append(days, day)
 		}
 	}

@@ -20,6 +20,8 @@ type rejectedList struct {
 	Entries      []RejectedEntry `json:"entries"`
 	// EvictedDays have entries that are gone unresolved, so only control totals or the operator can end their gap.
 	EvictedDays daySet `json:"evicted_days"`
+	// RefundFreeDays are the EvictedDays of which no entry was a refund of an unknown original. Lost entries can be.
+	RefundFreeDays daySet `json:"refund_free_days,omitempty"`
 	// EvictedRefunds has, by their own days, the evicted returns and voids that would have changed other days.
 	EvictedRefunds map[cell.Day]evictedRefunds `json:"evicted_refunds,omitempty"`
 	// LateOriginalDays join EvictedRefunds at the next release. See late_originals.go.

@@ -75,26 +75,34 @@ func (l *rejectedList) evictOldest(windowDays int) {
 func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
 	previousCount := len(l.Entries)
 	voidDays := l.listVoidDays()
-	l.addEvictedDays(l.removeEntries(func(entry *RejectedEntry) bool {
+	refundDays := l.EvictedDays.subtract(l.RefundFreeDays)
+	days := l.removeEntries(func(entry *RejectedEntry) bool {
 		isEvicted := isSelected(entry)
 		if isEvicted && entry.isUnlistedPost() {
 			l.listDirectPost(entry)
 		}
 		if isEvicted {
 			l.addEvictedRefund(entry)
+			if entry.lacksOriginalDay() {
+				entry.addDaysTo(&refundDays)
+			}
 			l.ClearedRefundDays.addAll(entry.ClearedRefundDays)
 		}
 		return isEvicted
-	}))
+	})
+	l.addEvictedDays(days)
+	l.RefundFreeDays.addAll(days.subtract(refundDays))
 	voidDays.removeAll(l.listVoidDays())
 	l.addUnverifiedDays(voidDays)
 	l.needsSnapshot = l.needsSnapshot || len(l.Entries) < previousCount
 }
 
+// addEvictedDays takes the entries of days for possible refunds.
 func (l *rejectedList) addEvictedDays(days daySet) {
 	if len(days) == 0 {
 		return
 	}
+	l.RefundFreeDays = l.RefundFreeDays.intersect(l.EvictedDays).subtract(days)
 	l.EvictedDays.addAll(days)
 	l.EvictedDays.coalesceRanges(maxRangesPerReason)
 	l.needsSnapshot = true
