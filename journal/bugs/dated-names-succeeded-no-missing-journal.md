@@ -6,10 +6,10 @@
 
 **Cause.** The pattern of dates lacked those spellings.
 
-**Fix.** They count if the new name spells the local date of the read's first receipt, with any time within the hour before it, and the old name has the same layout.
+**Open.** Each later day is a gap until a journal has the old name.
+
+**Failed attempt.** Those spellings counted if the new name spelled the local date of the read's first receipt, with any time within the hour before it. That [took a till's number for a time](till-number-was-taken-for-a-time.md), [missed other times](journal-named-at-midnight-has-no-successor.md), and was reverted.
 
 **Rejected.** A wider pattern: `20260113-0101` and `till_1_26-01-13` contain a till's number.
 
-**Cost.** A till's number after a date passes for a time if it reads as one within that hour. A name with another time, or another date than its receipts', still needs a successor by hand.
-
-**Test.** `watch.TestNameWithTheDateOfItsReceiptsSucceedsAMissingJournal`.
+**Test.** Expected to fail: `watch.TestNameWithTheDateOfItsReceiptsSucceedsAMissingJournal`.

@@ -6,8 +6,8 @@
 
 **Cause.** 0.5.0 keeps the progress of the old inode for 5 s, and a file with its own progress was compared with no other.
 
-**Fix.** Each file that 0.5.0 has read is compared with all unmatched progress of at least 1,024 bytes.
+**Failed attempt.** Each file that 0.5.0 had read was compared with all unmatched progress of at least 1,024 bytes. Then [a backup hid a loss](backup-hid-a-loss-during-the-upgrade.md), so that was reverted, and the bug is open.
 
-**Open.** The flag stays if the content is shorter, compressed or reordered, or if 0.5.0 was killed soon after a file left. No fix was tried. A short prefix can be any file's header, and 0.5.0 kept only a hash of bytes, so only decompression would give evidence.
+**Open.** The flag is also false if the content is shorter, compressed or reordered, or if 0.5.0 was killed soon after a file left. No fix was tried for those. A short prefix can be any file's header, and 0.5.0 kept only a hash of bytes, so only decompression would give evidence.
 
-**Tests.** `watch.TestJournalThatAMirrorReplacedBeforeAnUpgradeIsNoGap`, and the marked `TestJournalThatIsCompressedDuringAnUpgradeIsNoGap`.
+**Tests.** Expected to fail: `watch.TestJournalThatAMirrorReplacedBeforeAnUpgradeIsNoGap`, `watch.TestJournalThatIsCompressedDuringAnUpgradeIsNoGap`.

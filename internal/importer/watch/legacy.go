@@ -60,8 +60,8 @@ func (w *Watcher) removeLegacyAnnotation(name string) {
 
 // adoptLegacyFiles converts the annotations of release 0.5.0. added has the new files of current.
 func (w *Watcher) adoptLegacyFiles(current listing, added []*watchedFile) {
-	var known, unknown []*watchedFile // By whether that release has an annotation of them.
-	var readNames []string            // It has read their present content.
+	var unknown []*watchedFile // That release has no annotation of their inodes.
+	var readNames []string     // It has read their present content.
 	finishedContents := map[legacyProgress]bool{}
 	for _, file := range added {
 		if file.listed.overwritten != nil || w.files[file.id] != file {
@@ -79,7 +79,7 @@ func (w *Watcher) adoptLegacyFiles(current listing, added []*watchedFile) {
 			w.adoptProgress(file, []legacyProgress{own})
 		}
 		if file.IsFinished || file.LegacySize > 0 {
-			known, readNames = append(known, file), append(readNames, file.Status.Name)
+			readNames = append(readNames, file.Status.Name)
 		}
 	}
 	// A copy or a mount changes inodes. The start of a short file can be the header of any other.
@@ -90,9 +90,6 @@ func (w *Watcher) adoptLegacyFiles(current listing, added []*watchedFile) {
 		} else if progress.size >= headBytes {
 			candidates = append(candidates, progress)
 		}
-	}
-	for _, file := range known { // That release kept the progress of a replaced inode for some seconds.
-		w.adoptProgress(file, candidates)
 	}
 	stoppedAt := w.state.SystemTime.Add(w.sink.GetStopTime().Sub(w.state.StoreTime))
 	for _, file := range unknown {
@@ -147,9 +144,7 @@ func (w *Watcher) adoptProgress(file *watchedFile, candidates []legacyProgress) 
 			}
 			offset = progress.size
 			if seededHash.Sum64() == progress.hash {
-				if progress.size >= file.LegacySize {
-					file.LegacySize, file.LegacyHash, file.readStatus = progress.size, hash.Sum64(), file.Status
-				}
+				file.LegacySize, file.LegacyHash, file.readStatus = progress.size, hash.Sum64(), file.Status
 				w.removeLegacyAnnotation(progress.name)
 			}
 		}

@@ -188,17 +188,33 @@ func TestJournalOfATillWithAnotherLongNumberIsNoSuccessor(t *testing.T) {
 }
 
 func TestNameWithTheDateOfItsReceiptsSucceedsAMissingJournal(t *testing.T) {
-	for names, isSuccessor := range map[[2]string]bool{
-		{"journal_20260112_0905.jsonl", "journal_20260113_0850.jsonl"}: true,
-		{"journal_26-01-12.jsonl", "journal_26-01-13.jsonl"}:           true,
-		{"journal_12-31-2025.jsonl", "journal_1-13-2026.jsonl"}:        true,
-		{"journal_20260112_0101.jsonl", "journal_20260113_0102.jsonl"}: false,
-		{"till_1_26-01-13.jsonl", "till_2_26-01-13.jsonl"}:             false,
-		{"till_1-1-10.jsonl", "till_1-1-11.jsonl"}:                     false,
+	if knownbug.ExpectFailure(t, `the days \[-1 0 1\] are gaps, expected \[-1 0\]`) {
+		return
+	}
+	for _, names := range [][2]string{
+		{"journal_20260112_0905.jsonl", "journal_20260113_0850.jsonl"},
+		{"journal_20260112_0003.jsonl", "journal_20260113_0002.jsonl"},
+		{"journal_26-01-12.jsonl", "journal_26-01-13.jsonl"},
+		{"journal_12-31-2025.jsonl", "journal_1-13-2026.jsonl"},
 	} {
 		runFixture(t, func(f *fixture) {
 			f.loseJournal(names[0])
-			f.requireSuccessor(names[1], formatLines(2), isSuccessor)
+			f.requireSuccessor(names[1], formatLines(2), true)
+		})
+	}
+}
+
+// Till 0851 has a number that spells a time just before its receipts.
+func TestDatedJournalOfAnotherTillIsNoSuccessor(t *testing.T) {
+	for _, names := range [][2]string{
+		{"journal_20260112_0850.jsonl", "journal_20260113_0851.jsonl"},
+		{"journal_20260112_0101.jsonl", "journal_20260113_0102.jsonl"},
+		{"till_1_26-01-13.jsonl", "till_2_26-01-13.jsonl"},
+		{"till_1-1-10.jsonl", "till_1-1-11.jsonl"},
+	} {
+		runFixture(t, func(f *fixture) {
+			f.loseJournal(names[0])
+			f.requireSuccessor(names[1], formatLines(2), false)
 		})
 	}
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer"
 )
 
@@ -221,13 +220,11 @@ func isSameSeries(name, laterName string) bool {
 		serialPattern.MatchString(name) && getSeries(name) == getSeries(laterName)
 }
 
-// isContinuedBy reports whether the till of j has written file, whose read starts at the local time receiptTime.
-// A word or a short number in a name can be that of a till, so the names may differ in one only if both files have the
-// same lane.
-func (j missingJournal) isContinuedBy(file *watchedFile, receiptTime time.Time) bool {
+// isContinuedBy reports whether the till of j has written file. A word or a short number in a name can be that of a
+// till, so the names may differ in one only if both files have the same lane.
+func (j missingJournal) isContinuedBy(file *watchedFile) bool {
 	if len(j.Lanes) == 0 || len(file.Lanes) == 0 {
-		return stampPattern.ReplaceAllString(j.Name, "/") == stampPattern.ReplaceAllString(file.Status.Name, "/") ||
-			differOnlyInDate(j.Name, file.Status.Name, receiptTime)
+		return stampPattern.ReplaceAllString(j.Name, "/") == stampPattern.ReplaceAllString(file.Status.Name, "/")
 	}
 	return isSameSeries(j.Name, file.Status.Name) &&
 		slices.ContainsFunc(j.Lanes, func(lane uint32) bool { return slices.Contains(file.Lanes, lane) })
@@ -247,9 +244,9 @@ func (w *Watcher) noteLanes(file *watchedFile, receipts []importer.JournalReceip
 	}
 }
 
-// noteSuccessor follows the read of receipts of file from receiptTime on. A new name succeeds those of its series,
-// unless it is that of another journal's copy.
-func (w *Watcher) noteSuccessor(file *watchedFile, receiptTime time.Time) {
+// noteSuccessor follows the read of a receipt of file. A new name succeeds those of its series, unless it is that of
+// another journal's copy.
+func (w *Watcher) noteSuccessor(file *watchedFile) {
 	if len(w.state.Missing.Journals) == 0 {
 		return
 	}
@@ -257,10 +254,9 @@ func (w *Watcher) noteSuccessor(file *watchedFile, receiptTime time.Time) {
 	for _, other := range w.files {
 		isNew = isNew && (other == file || !other.IsJournal || !file.mayBeCopyOf(other.Status.Name))
 	}
-	flaggedAt, calendar := w.state.Missing.FlaggedAt, w.Options.Catalog.Stores[0].Calendar
-	receiptTime = receiptTime.In(calendar.GetLocation(cell.GetDay(w.state.StoreTime)))
+	flaggedAt := w.state.Missing.FlaggedAt
 	w.state.Missing.removeJournals(func(journal missingJournal) bool {
-		return journal.Name == file.Status.Name || isNew && journal.isContinuedBy(file, receiptTime)
+		return journal.Name == file.Status.Name || isNew && journal.isContinuedBy(file)
 	})
 	if !flaggedAt.Equal(w.state.Missing.FlaggedAt) { // Under an unchecked clock, days can have begun since flaggedAt.
 		w.deferGap(period{}.include(w.state.StoreTime), "a journal was missing until "+file.Status.Name+" had a receipt")

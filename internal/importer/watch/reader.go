@@ -323,7 +323,7 @@ func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal, omit
 	if last != nil {
 		w.markJournal(file)
 		w.noteLanes(file, receipts)
-		w.noteSuccessor(file, times.First)
+		w.noteSuccessor(file)
 		w.markers.replaceMarkers(file, append(markers, newReceiptMarker(last)))
 	}
 	// A cut file can lack receipts of any time from that of its latest part on.
