@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // trafficProfile describes a store without lanes. rate is in receipts a minute, and numbers repeat after cycle.
@@ -79,6 +81,34 @@ func TestDistinctSalesOfABusyStoreAreNoJournalCopies(t *testing.T) {
 		for start := 100; start < len(receipts); start += 100 {
 			if copies := FindJournalCopies(receipts[start:start+100], receipts[:start]); len(copies) > 0 {
 				t.Fatalf("%d appended sales from index %d are copies, expected 0", len(copies), start)
+			}
+		}
+	})
+}
+
+func TestDistinctSalesUnderAJitteredClockAreNoJournalCopies(t *testing.T) {
+	if knownbug.ExpectFailure(t, `sales are copies at jitterShare`) {
+		return
+	}
+	resolutions := []time.Duration{10 * time.Second, time.Minute}
+	runTrafficProfiles(t, resolutions, func(t *testing.T, receipts []HashedReceipt, random *rand.Rand) {
+		for _, jitterShare := range []float64{0.01, 0.1, 0.3} {
+			for _, readShare := range []float64{0.1, 0.5, 0.9} {
+				var read, saved []HashedReceipt
+				for _, h := range receipts {
+					h.Time = h.Time.Add(58 * time.Second)
+					if random.Float64() < jitterShare {
+						h.Time = h.Time.Add(time.Second)
+					}
+					if random.Float64() < readShare {
+						read = append(read, h)
+					} else {
+						saved = append(saved, h)
+					}
+				}
+				if copies := FindJournalCopies(read, saved); len(copies) > 0 {
+					t.Errorf("%d of %d sales are copies at jitterShare %g, expected 0", len(copies), len(read), jitterShare)
+				}
 			}
 		}
 	})

@@ -3,6 +3,8 @@ package importer
 import (
 	"strings"
 	"testing"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestImportRefusesZeroedRowsOfACSVFile(t *testing.T) {
@@ -34,5 +36,17 @@ func TestImportRefusesAZeroedSectorInTheLastColumn(t *testing.T) {
 	}
 	for _, padding := range []string{"\x00", zeroed[:255] + "\n"} {
 		newTestStore(t, testCatalog).withTrust().checkImport("1400", "", linkMapping, start+padding)
+	}
+}
+
+func TestImportAcceptsAPaddedLastColumnWithoutAFinalLineBreak(t *testing.T) {
+	if knownbug.ExpectFailure(t, `line 3 has NUL bytes`) {
+		return
+	}
+	item := "Milk" + strings.Repeat("\x00", 36)
+	text := strings.TrimSuffix(linkHeader, "\n") + ",Item\n1,1,2027-01-01 10:00:07,,milk,1,7.00,sale,,,," + item +
+		"\n1,2,2027-01-01 10:10:07,,milk,1,7.00,sale,,,," + item
+	if _, err := newTestStore(t, testCatalog).readFiles(linkMapping, text); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -42,5 +42,5 @@ func (r *csvReader) checkZeroedEnd() error {
 
 func (r *csvReader) newZeroedRowsError() error {
 	return fmt.Errorf("line %d has NUL bytes in place of rows, as after a power loss; export the file again, "+
-		"or remove those bytes and pass --totals", r.line)
+		"or remove those bytes and pass --totals; if they are padding, removing them is enough", r.line)
 }

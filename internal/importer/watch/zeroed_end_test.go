@@ -36,3 +36,16 @@ func TestZeroedEndWithinTheLastColumnIsAGap(t *testing.T) {
 		f.requireGaps(2*idleTimeout, 0)
 	})
 }
+
+func TestWidePaddingOfACSVJournalIsNoGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `are gaps, expected \[\]`) {
+		return
+	}
+	runFixture(t, func(f *fixture) {
+		f.writeText(".mapping", linkedMappingText)
+		f.appendText("journal", strings.ReplaceAll(linkedHeader, "\n", ",Item\n")+
+			strings.ReplaceAll(formatLinkedRows(formatRows(1, 2)), "\n", ",Milk"+strings.Repeat("\x00", 296)+"\n"))
+		f.startWatcher()
+		f.requireGaps(2 * idleTimeout)
+	})
+}
