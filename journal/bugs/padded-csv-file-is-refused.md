@@ -8,6 +8,6 @@
 
 **Rejected, without a trial.** Accepting a field as wide as those of earlier rows: a file of one row has none, and a zeroed end can have that width by chance. Applying 256 only to UTF-16 would need the encoding at both checks, which see decoded text, and leaves the first case.
 
-**Open.** The refusal stays, since it replaced a silent loss. The import's error says that removing the padding is enough.
+**Open.** The refusal stays, since it replaced a silent loss. The import's error says that removing the padding is enough. A watcher reports a malformed row, and only the manual names the remedy.
 
 **Tests.** Expected to fail: `importer.TestImportAcceptsAPaddedLastColumnWithoutAFinalLineBreak`, `watch.TestWidePaddingOfACSVJournalIsNoGap`.
