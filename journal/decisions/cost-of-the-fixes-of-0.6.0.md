@@ -5,7 +5,7 @@ Release 0.5.0 (`35c90a62`) alternated with a commit of 0.6.0 on an otherwise idl
 
 - In the storm, each median of 0.6.0 is within the range of 0.5.0. One run had a page p99 of 212, twice the worst of 0.5.0.
 - With confirmed requests, its median page takes 1 to 7% longer.
-- The gateway ingested 3% slower at first, and 4 to 11% slower after the later fixes.
+- The gateway ingested 3% slower at first, and 8 to 11% slower after the last fixes.
 - **One of three failover runs of 0.6.0 failed**, with a flagged day. Its [cause](../bugs/disk-loss-after-first-reply-moves-lane-start.md) was found later.
 
 ## The storm: `35c90a62` and `376a7f8f`
@@ -121,9 +121,40 @@ None had an inexact day. A later run [reproduced it](../bugs/disk-loss-after-fir
 
 In each pair, ingest is 4 to 11% slower, and 11 to 14% with the folding. The burst's peak no longer differs. No profile says which fix costs that time.
 
+## The gateway after the last fixes: `35c90a62` and `4c1d792a`
+
+The same method, again with a wait for the host's cores under 0.2 s.
+
+| | 0.5.0 | `4c1d792a` |
+|---|---|---|
+| `ingest_per_second` | 164,798, 169,793, 176,091 | 148,419, 151,259, 161,551 |
+| `transactions_per_second` | 84,635, 87,845, 92,402 | 73,841, 76,950, 81,285 |
+| CPU for a transaction, µs | 18.9, 18.4, 17.5 | 21.0, 20.1, 19.2 |
+| `resident_mb` | 49.8, 49.8, 49.0 | 50.3, 52.9, 54.6 |
+| `burst_peak_resident_mb` | 129.7, 136.1, 129.5 | 129.6, 140.4, 122.5 |
+| `restart_ms` | 361, 357, 358 | 459, 355, 352 |
+| `single_p99_ms` | 1.42, 1.41, 1.50 | 1.43, 1.59, 1.40 |
+
+In each pair, ingest is 8 to 11% slower, and 12 to 13% with the folding.
+
+## Failovers after the last fixes: `35c90a62` and `7625b6e0`
+
+`bench store-failover --faults 30` with the seeds 7101 to 7103 on 10 cores, beside one `bench day-close --baskets-per-day 3000 --identified-share 0.85`, which gave the figures above in every run.
+The wait for the host's cores was 0.3, 112 and 0.4 s for 0.5.0, and 21, 1.2 and 0.5 s for `7625b6e0`, so only the third pair compares latencies fairly.
+
+| | 0.5.0 | `7625b6e0` |
+|---|---|---|
+| Lost, doubled, inexact days, wrong answers | 0 | 0 |
+| Baskets posted late | 683, 0, 99 | 943, 0, 0 |
+| Median till wait | 7.1, 8.3, 7.5 | 17.1, 9.7, 8.5 |
+| Longest till wait | 618, 621, 617 | 881, 770, 617 |
+| p99 through a relay | 3.9, 14.1, 4.2 | 4.2, 4.8, 4.5 |
+
+An earlier comparison at `409a9423`, with 12 faults and the seeds 7201 to 7203, had median waits of 15.6, 13.1 and 14.7 against 10.1, 9.2 and 10.3. So the median was higher in all six pairs.
+
 ## Not measured
 
-- The speed of any later commit.
+- The storm after `f0f84a76`, and the speed of any later commit.
 - The cost of each fix by itself. [Catalog confirmation](catalog-confirmation.md) has its own runs.
 - The highest page rate, 2,400 stores, other mixes and faults, sites, and separate machines.
 - `bench store-failover` with its default of 200 faults, `bench day-close` with other identified shares, and `bench categories`.
