@@ -76,6 +76,31 @@ Each had `--faults 150`. After the first three, up to three ran at a time on 9 c
 
 From 192ec480 on, the product also had [the fix of a range's end](../bugs/closed-store-delays-end-of-range.md).
 
+## Runs after the rule of late originals
+
+Each had `--faults 150`. Four ran at a time on 9 cores, at a load average of about 120. The checker was that of 7625b6e0. A failed settle skips the final comparison of totals, and a false gap keeps the final query from being complete.
+
+| Product | Seed and flags | Faults | Answers | Result |
+|---|---|---|---|---|
+| 7625b6e0 | 6301 `--doubts` | 167 | 89,304 | [False gaps](../bugs/clearing-leaves-a-late-lanes-day-a-gap.md) on 5 days, and [a flag that the model lacks](../bugs/checker-lacks-the-windows-before-a-withheld-day.md) |
+| 7625b6e0 | 6302 | 154 | 31,244 | Passed |
+| 7625b6e0 | 6303 `--doubts` | 164 | 113,763 | False gaps on 7 days |
+| 7625b6e0 | 6304 | 168 | 35,486 | Passed |
+| 7625b6e0 | 6305 `--doubts` | 167 | 63,305 | False gaps on 19 days |
+| 7625b6e0 | 6306 | 154 | 31,714 | Passed |
+| 7625b6e0 | 6307 `--doubts` | 173 | 68,974 | A false gap on 1 day |
+| 7625b6e0 | 6308 | 165 | 30,945 | Passed |
+| 7625b6e0 | 6309 `--doubts` | 167 | 43,524 | `progress`. The operator has 20 s to close every flagged day, here over 120, and two attempts ran out of time. The gateway kept answering. That each close took about 0.2 s is inferred from its clearings. |
+| 7625b6e0 | 6310 | 156 | 35,053 | Passed |
+| 7625b6e0 | 6311 `--doubts` | 166 | 65,763 | Passed |
+| f8fc0fdc | 6312 | 152 | 42,465 | Passed |
+| f8fc0fdc | 6313 `--doubts` | 164 | 109,289 | A false gap on 1 day. Three more days waited for the `transaction_count` of 30 March, whose totals have none. That is the bug of `gateway.TestAmountsEndTheGapOfALostReportedReturn`. |
+| f8fc0fdc | 6314 | 152 | 41,861 | Passed |
+| The parent of 2441ae1d | 6305 `--doubts`, as a control | 175 | | Passed |
+
+Each false gap was in the gateway's `cleared_refund_days`. Only seed 6203 was traced version by version.
+`TestPromisesHoldUnderFaults` passed twice, at 7625b6e0 and 3f5223c6, with 200 and 206 faults.
+
 ## Earlier results of the manual
 
 | Command | Faults | Answers checked | Violations | Undecided cells |

@@ -131,3 +131,12 @@ Another second reader (a model), who wrote none of them, read each change to an 
 | f727f7db5 runs at most 13 tests of a package at once. | Yes | No timeout, seed or workload changed. It [lowers the contention](../bugs/fault-cases-time-out-on-a-slow-machine.md) on 26 or more cores, and no run has shown that to be the cause of the two timeouts. |
 
 The other commits only add tests or cases.
+
+## The two changes to the fault checker, read again
+
+A further reader (a model), who wrote neither, agrees with both verdicts above.
+
+| Change | As strict? | Reason |
+|---|---|---|
+| e28994442 | Looser, and right | The cause has the documented days, starts with the request, and excuses only `UNVERIFIED`. It lacks the manual's exceptions for an imported day and a missing lane, but those occur only at the paired store, where any day may be unverified. It never expires: it applies again if its day is later unverified or cleared for another reason. |
+| 7625b6e04 | Lighter, and right | Only the planted error changed. On the sampled answers of seed 6203, the unedited history had no violation, the old edit 2 of `answer` in 7 answers, and the new one 19 in 46. The checker uses an answer's revision only to choose the catalog, so those come from the move. |
