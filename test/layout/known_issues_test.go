@@ -30,7 +30,7 @@ func findMarkedTests(t *testing.T) map[string]bool {
 }
 
 func TestKnownIssuesListExactlyTheMarkedTests(t *testing.T) {
-	markdown, err := os.ReadFile("../../README.md")
+	markdown, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -39,13 +39,13 @@ func TestKnownIssuesListExactlyTheMarkedTests(t *testing.T) {
 		for _, match := range testReferencePattern.FindAllStringSubmatch(row, -1) {
 			isListed[match[1]] = true
 			if !isMarked[match[1]] {
-				t.Errorf("README.md lists %s, which does not call knownbug.ExpectFailure", match[1])
+				t.Errorf("known-issues.md lists %s, which does not call knownbug.ExpectFailure", match[1])
 			}
 		}
 	}
 	for testName := range isMarked {
 		if !isListed[testName] {
-			t.Errorf("%s calls knownbug.ExpectFailure, and has no row in README.md", testName)
+			t.Errorf("%s calls knownbug.ExpectFailure, and has no row in known-issues.md", testName)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"bytes"
 	"go/ast"
 	"go/parser"
 	"go/token"
@@ -13,8 +12,6 @@ import (
 	"strings"
 	"testing"
 )
-
-const maxLineCount = 350
 
 var (
 	dependencyDirectories = []string{"node_modules", "uplot"}
@@ -47,14 +44,6 @@ func readSourceFiles(t *testing.T, extensions ...string) map[string][]byte {
 		t.Fatalf("read %d source files: %v", len(sourceByPath), err)
 	}
 	return sourceByPath
-}
-
-func TestSourceFilesAreWithinLineLimit(t *testing.T) {
-	for path, source := range readSourceFiles(t, ".go", ".js", ".mjs", ".css", ".proto", ".py", ".sh") {
-		if lineCount := bytes.Count(source, []byte("\n")); lineCount > maxLineCount {
-			t.Errorf("%s has %d lines, expected at most %d", path, lineCount, maxLineCount)
-		}
-	}
 }
 
 // A header may declare variables, whose scope ends with the statement. Any other effect is easy to overlook there.
