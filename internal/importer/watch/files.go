@@ -171,9 +171,9 @@ func (f *listedFile) closeHandle() {
 func getSystemStatus(info fs.FileInfo) *syscall.Stat_t { return info.Sys().(*syscall.Stat_t) }
 
 func getFileID(info, directory fs.FileInfo) fileID {
-	id := fileID{getSystemStatus(info).Dev, getSystemStatus(info).Ino}
-	if id.Device == getSystemStatus(directory).Dev {
-		id.Device = 0
+	id := fileID{Inode: getSystemStatus(info).Ino}
+	if device := getSystemStatus(info).Dev; device != getSystemStatus(directory).Dev {
+		id.Device = uint64(device) //nolint:unconvert // It is an int32 on macOS.
 	}
 	return id
 }
@@ -265,7 +265,7 @@ func (l *lister) updateFiles(infos map[fileID]fs.FileInfo, now time.Time) {
 	}
 	// The oldest come first, so that their handles are closed before others are opened.
 	ids := slices.SortedFunc(maps.Keys(infos), func(a, b fileID) int {
-		return cmp.Or(cmp.Compare(getSystemStatus(infos[a]).Ctim.Nano(), getSystemStatus(infos[b]).Ctim.Nano()),
+		return cmp.Or(cmp.Compare(getChangeTime(infos[a]), getChangeTime(infos[b])),
 			cmp.Compare(a.Inode, b.Inode))
 	})
 	for index, id := range ids {
@@ -284,11 +284,11 @@ func (l *lister) updateFiles(infos map[fileID]fs.FileInfo, now time.Time) {
 
 func (f *listedFile) mayHaveChanged(info fs.FileInfo, now time.Time) bool {
 	return info.Size() != f.Size || info.ModTime().UnixNano() != f.ModifiedAt ||
-		getSystemStatus(info).Ctim.Nano() != f.ChangedAt || now.Sub(f.idleSince) <= timestampResolution
+		getChangeTime(info) != f.ChangedAt || now.Sub(f.idleSince) <= timestampResolution
 }
 
 func (f *listedFile) applyInfo(name string, info fs.FileInfo, isPresent bool, now time.Time) {
-	status := fileStatus{name, info.Size(), info.ModTime().UnixNano(), getSystemStatus(info).Ctim.Nano(), f.HeadHash}
+	status := fileStatus{name, info.Size(), info.ModTime().UnixNano(), getChangeTime(info), f.HeadHash}
 	if f.handle != nil && f.mayHaveChanged(info, now) {
 		head, err := io.ReadAll(io.NewSectionReader(f.handle, 0, min(status.Size, headBytes)))
 		if err == nil {

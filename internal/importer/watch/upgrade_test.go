@@ -165,7 +165,7 @@ func TestUpgradeOmitsOnlyTheOldCopiesThatThePatternExcluded(t *testing.T) {
 			f.writeLegacyFinish("journal")
 			info, err := os.Stat(f.getPath(example.name))
 			f.requireSuccess(err)
-			f.setStopTime(time.Unix(0, getSystemStatus(info).Ctim.Nano()).Add(example.stopDelay))
+			f.setStopTime(time.Unix(0, getChangeTime(info)).Add(example.stopDelay))
 			f.startWatcher()
 			(&history{fixture: f}).sleep(2 * idleTimeout)
 			if isOmitted := len(f.saved) == 0; isOmitted != example.isOmitted {
