@@ -16,6 +16,7 @@ import (
 
 const (
 	frameHeaderSize = 12
+	syncRecordSize  = 16
 	walWriteSize    = 1 << 20
 	walGrowthSize   = 4 << 20
 )
@@ -25,6 +26,13 @@ const (
 // checksum masks that offset, so that other bytes do not pass for one.
 func appendEndMarker(output []byte, lastChecksum uint64, syncedOffset int64) []byte {
 	return appendFrame(output, lastChecksum^uint64(syncedOffset), nil)
+}
+
+// appendSyncRecord appends what follows an end marker: the file was durable up to syncedOffset. Replay finds the record
+// by fileTag, so it needs no intact frame before it.
+func appendSyncRecord(output []byte, fileTag uint64, syncedOffset int64) []byte {
+	output = binary.LittleEndian.AppendUint64(output, fileTag)
+	return binary.LittleEndian.AppendUint64(output, fileTag^uint64(syncedOffset))
 }
 
 // chainChecksum returns the checksum of a frame. It depends on all earlier frames, so that replay never skips a
@@ -79,10 +87,23 @@ type walPosition struct {
 	FileIndex int    `json:"file_index"`
 	Offset    int64  `json:"offset"`
 	Checksum  uint64 `json:"checksum"`
+	// FileChecksum is the checksum that the file's first frame continues. It is not set at Offset 0.
+	FileChecksum uint64 `json:"file_checksum,omitempty"`
 }
+
+func (p walPosition) getFileChecksum() uint64 {
+	if p.Offset == 0 {
+		return p.Checksum
+	}
+	return p.FileChecksum
+}
+
+// getFileTag identifies the present use of the file. Its earlier uses began at other checksums.
+func (p walPosition) getFileTag() uint64 { return chainChecksum(p.getFileChecksum(), 0) }
 
 type queuedFrame struct {
 	fileIndex int
+	fileTag   uint64
 	offset    int64
 	checksum  uint64
 	payload   []byte
@@ -126,8 +147,9 @@ func (w *wal) preallocateFile(fileIndex int, size int64) {
 func (w *wal) appendFrame(payload []byte, payloadHash uint64) int64 {
 	w.queueMutex.Lock()
 	defer w.queueMutex.Unlock()
-	w.end.Checksum = chainChecksum(w.end.Checksum, payloadHash)
-	w.queue = append(w.queue, queuedFrame{w.end.FileIndex, w.end.Offset, w.end.Checksum, payload})
+	fileTag := w.end.getFileTag()
+	w.end.FileChecksum, w.end.Checksum = w.end.getFileChecksum(), chainChecksum(w.end.Checksum, payloadHash)
+	w.queue = append(w.queue, queuedFrame{w.end.FileIndex, fileTag, w.end.Offset, w.end.Checksum, payload})
 	size := frameHeaderSize + int64(len(payload))
 	w.end.Offset += size
 	return w.appendedBytes.Add(size)
@@ -139,7 +161,7 @@ func (w *wal) rotateFiles(checkpointFileIndex int) walPosition {
 	w.queueMutex.Lock()
 	defer w.queueMutex.Unlock()
 	if w.end.FileIndex == checkpointFileIndex {
-		w.end.FileIndex, w.end.Offset = 1-checkpointFileIndex, 0
+		w.end = walPosition{FileIndex: 1 - checkpointFileIndex, Checksum: w.end.Checksum}
 	}
 	return w.end
 }
@@ -194,6 +216,7 @@ func (w *wal) writeFrames(frames []queuedFrame) error {
 			w.buffer, lastChecksum = appendFrame(w.buffer, frames[0].checksum, frames[0].payload), frames[0].checksum
 		}
 		w.buffer = appendEndMarker(w.buffer, lastChecksum, unsynced[0].offset)
+		w.buffer = appendSyncRecord(w.buffer, unsynced[0].fileTag, unsynced[0].offset)
 		if _, err := w.files[fileIndex].WriteAt(w.buffer, offset); err != nil {
 			return err
 		}

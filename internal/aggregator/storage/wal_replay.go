@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -90,24 +92,33 @@ func (w *wal) replayFrames(directory vfs.Directory, start walPosition, apply fun
 			if err := reader.rewriteLastSync(file, start.Offset); err != nil {
 				return false, err
 			}
+			// Behind an intact marker, a sync record can only be a remainder of damage that an earlier start has reported.
+			if _, hasMarker := reader.readEndMarker(); !hasMarker && reader.hasLaterSyncRecord(start.getFileTag()) {
+				return true, nil
+			}
 			return reader.wasSynced()
 		}
 		if err := apply(payload); err != nil {
 			return false, fmt.Errorf("%s, frame ending at offset %d: %w", name, reader.offset, err)
 		}
-		w.end = walPosition{start.FileIndex, reader.offset, reader.checksum}
+		w.end = walPosition{start.FileIndex, reader.offset, reader.checksum, start.getFileChecksum()}
 		w.durableBytes.Store(w.appendedBytes.Add(frameHeaderSize + int64(len(payload))))
 	}
+}
+
+// readEndMarker returns the synced offset of the end marker at r.offset, and whether an intact one is there.
+func (r *frameReader) readEndMarker() (syncedOffset int64, hasMarker bool) {
+	payload, marker, err := r.readFrame()
+	syncedOffset = int64(marker ^ r.checksum)
+	return syncedOffset, payload == nil && err == nil && 0 <= syncedOffset && syncedOffset < r.offset
 }
 
 // rewriteLastSync writes the frames of the file's last sync again, or all from startOffset if no marker delimits
 // them. If that sync failed, Linux has kept their pages readable but marked them clean, and no later sync would save
 // them. The chain would then end before every later frame.
 func (r *frameReader) rewriteLastSync(file vfs.File, startOffset int64) error {
-	if payload, marker, err := r.readFrame(); payload == nil && err == nil {
-		if syncedOffset := int64(marker ^ r.checksum); startOffset < syncedOffset && syncedOffset < r.offset {
-			startOffset = syncedOffset
-		}
+	if syncedOffset, hasMarker := r.readEndMarker(); hasMarker {
+		startOffset = max(startOffset, syncedOffset)
 	}
 	frames := io.NewSectionReader(file, startOffset, r.offset-startOffset)
 	_, err := io.Copy(io.NewOffsetWriter(file, startOffset), frames)
@@ -117,8 +128,30 @@ func (r *frameReader) rewriteLastSync(file vfs.File, startOffset int64) error {
 	return err
 }
 
-// wasSynced reports whether the frame that readNext refused had been synced, which tells damage from a torn write.
-// Intact frames after it prove nothing, since a disk writes the sectors of one sync in any order. Their marker does.
+// hasLaterSyncRecord reports whether the rest of the file has a record that it was synced past r.offset, which tells
+// damage from a torn write. Intact frames prove nothing, since a disk writes the sectors of one sync in any order.
+func (r *frameReader) hasLaterSyncRecord(fileTag uint64) bool {
+	const chunkSize = 64 << 10
+	pattern, buffer := binary.LittleEndian.AppendUint64(nil, fileTag), make([]byte, chunkSize+syncRecordSize)
+	for chunkOffset := r.offset; chunkOffset < r.size; chunkOffset += chunkSize {
+		// An unreadable page is no evidence: most of the rest has never held a frame.
+		readCount, _ := r.input.ReadAt(buffer, chunkOffset)
+		for rest := buffer[:readCount]; len(rest) > 0; {
+			_, rest, _ = bytes.Cut(rest, pattern)
+			if len(rest) < syncRecordSize-len(pattern) {
+				break
+			}
+			syncedOffset := int64(binary.LittleEndian.Uint64(rest) ^ fileTag)
+			if r.offset < syncedOffset && syncedOffset < chunkOffset+int64(readCount-len(rest)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// wasSynced decides the same from the end marker, which it reaches only through intact lengths. It needs no tag, so it
+// serves the second file after damage to the last write of the first, and the files of 0.6.0, which have no sync record.
 func (r *frameReader) wasSynced() (bool, error) {
 	refusedOffset := r.offset
 	hasFrame, err := r.skipFrame()
