@@ -30,3 +30,18 @@ A former replica is in no quorum, so its state can be refused instead. That need
 ## Not covered
 
 The new gateway and the returning aggregator must both run 0.6.0. The old disk's state may be from any release.
+
+## Equal heads (0.7.0)
+
+Two seeds of `runNewGatewaySeed` failed with an old disk that had the new gateway's epoch and version. They had different causes.
+
+| Seed | Trace | Fix |
+|---|---|---|
+| 910182 | The unready old disk counted its peers as holders and announcers of its own state, since the heads were equal, and published it. It then fetched a later epoch and became ready. A barrier that had started earlier required only that head, and ended on the old cells. | `selectHolders` and `selectAnnouncers` omit an entry of another history. Within one epoch an id of 0 counts as a history too, since one writer has one id. |
+| 900304 | R9 worked: all replicas promised a restore. But the simulated gateway stayed connected and idle, so nothing replaced the old disk's state. A server disconnects it. | The simulation now does that too. My first guess, that R9 had not fired, was wrong. |
+
+A former replica's state is now refused whenever the members have cells for each of its days. The start of recording no longer counts: by itself it decided only for a store whose every day had been replayed, and cost an outage there.
+A former state with a further day is still adopted under the promise, because it is the only copy of those sales.
+
+Gateways and aggregators before 0.6.0 are refused, so a running writer always has an id. The id 0 remains in stored states, and so does the rule for it, `isForeignState`.
+The rules for a catalog of an early format remain too (`quorumRecoveryFormat`, `hasRecoveredUnsignedShards`): such a catalog is stored data, and has no register until `cluster apply` signs it.

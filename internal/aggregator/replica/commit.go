@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // A read barrier waits for announced states only. So a state that a quorum has fsynced waits for the remaining
@@ -54,14 +55,25 @@ func includesHead(later, head crdt.Head) bool {
 	return later.Epoch == head.Epoch && later.Version >= head.Version
 }
 
-// selectHolders returns the members that have fsynced head or a successor.
-func (s *store) selectHolders(head crdt.Head) quorum.Set {
-	return s.selectEntries(func(e *entry) bool { return includesHead(e.head, head) })
+// isOfOtherHistory reports whether the state of e is known not to be of historyID, so that its heads say nothing about
+// head. A new gateway after a total loss reuses heads (R9). Within one epoch, an id of 0 is that of a history too.
+func (e *entry) isOfOtherHistory(head crdt.Head, historyID uint64) bool {
+	return e.historyID != historyID && (e.head.Epoch == head.Epoch || e.historyID != 0 && historyID != 0)
 }
 
-// selectAnnouncers returns the members that have announced head or a successor.
-func (s *store) selectAnnouncers(head crdt.Head) quorum.Set {
-	return s.selectEntries(func(e *entry) bool { return includesHead(e.announced, head) })
+// selectHolders returns the members that have fsynced head of historyID, or a successor.
+func (s *store) selectHolders(head crdt.Head, historyID uint64) quorum.Set {
+	return s.selectEntries(func(e *entry) bool {
+		return includesHead(e.head, head) && !e.isOfOtherHistory(head, historyID)
+	})
+}
+
+// selectAnnouncers returns the members that have announced the state of summary, or a successor.
+func (s *store) selectAnnouncers(summary *wire.Summary) quorum.Set {
+	head := crdt.GetHead(summary)
+	return s.selectEntries(func(e *entry) bool {
+		return includesHead(e.announced, head) && !e.isOfOtherHistory(head, summary.GetHistoryId())
+	})
 }
 
 // announceHead announces the newest local state that needs no further wait. An announcement is a vote: it says that the
@@ -76,7 +88,7 @@ func (n *Node) announceHead(s *store) {
 		if !s.local.announced.Less(head) {
 			return
 		}
-		holders := s.selectHolders(head)
+		holders := s.selectHolders(head, summary.GetHistoryId())
 		// By E1, an excluded holder does not count.
 		if !sh.IsQuorum(sh.GetLocal().SelectCounted(holders)) {
 			continue
@@ -84,7 +96,7 @@ func (n *Node) announceHead(s *store) {
 		// Once any member has announced head, barriers wait for it, so a further delay would only slow them. An
 		// excluded replica never announces first: barriers would wait for a state that no other replica may announce.
 		awaited := s.selectReady() & sh.selectSelfAndPeers(func(p *peer) bool { return !p.isSkipped })
-		if s.selectAnnouncers(head) != 0 || holders.Includes(awaited) && sh.isWriteQuorum(holders) {
+		if s.selectAnnouncers(summary) != 0 || holders.Includes(awaited) && sh.isWriteQuorum(holders) {
 			n.updateLocalEntry(s, func(e *entry) { e.announced = head })
 			return
 		}
@@ -135,7 +147,7 @@ func (w writtenHead) markSlowPeers(now time.Duration) {
 	if !w.isAwaited() {
 		return
 	}
-	holders := w.store.selectHolders(w.head)
+	holders := w.store.selectHolders(w.head, w.store.local.historyID)
 	for _, m := range w.store.shard.members {
 		if m.peer != nil && !holders.Has(m.index) && w.store.shard.IsQuorum(holders) {
 			m.peer.slowUntil = now + slowPeerInterval
@@ -153,7 +165,7 @@ func (w writtenHead) markSlowPeers(now time.Duration) {
 func (n *Node) commitHeads(s *store) {
 	for index, summary := range slices.Backward(s.uncommitted) {
 		head := crdt.GetHead(summary)
-		announcers := s.selectAnnouncers(head)
+		announcers := s.selectAnnouncers(summary)
 		if !announcers.Has(s.shard.self.index) || !s.shard.IsQuorum(announcers) {
 			continue
 		}

@@ -15,7 +15,7 @@ import (
 // under R7. See journal/decisions/history-id.md.
 
 // selectOtherHistories returns the members whose state is known not to be of historyID. An id of 0 in an entry proves
-// nothing, since an aggregator of 0.5.0 reports none.
+// nothing, since a state that was saved before 0.6.0 has none.
 func (s *store) selectOtherHistories(historyID uint64) quorum.Set {
 	return s.selectEntries(func(e *entry) bool { return e.historyID != 0 && e.historyID != historyID })
 }
@@ -53,12 +53,10 @@ func (s *store) isBehindFormerHistory() bool {
 	})
 }
 
-// hasEachDay reports whether the local state starts no later than that of delta, and has cells for each of its days.
-// Only the reply to a manifest, which has FromVersion 0, can show that.
+// hasEachDay reports whether the local state has cells for each day of the state of delta. Only the reply to a
+// manifest, which has FromVersion 0, can show that.
 func (s *store) hasEachDay(delta *wire.Delta) bool {
-	since, ownSince := delta.GetSummary().GetRecordingSince(), s.summary.GetRecordingSince()
-	startsNoLater := ownSince == since || ownSince != 0 && ownSince < since
-	return startsNoLater && s.formerManifest != nil && delta.FromVersion == 0 && !crdt.AddsDay(delta, s.formerManifest)
+	return s.formerManifest != nil && delta.FromVersion == 0 && !crdt.AddsDay(delta, s.formerManifest)
 }
 
 // rejectFormerHistory reports whether the local state stays in place of a repair that no member has, and records

@@ -46,13 +46,13 @@ func (n *Node) advancePush(s *store, r *request) {
 		}
 	case errors.Is(order, crdt.ErrStale):
 		// Invariant W3: a push is acked only when a ready quorum has announced it, in entries that promise no later epoch.
-		if s.shard.IsQuorum(s.selectAnnouncers(head) & s.selectReady()) {
+		if s.shard.IsQuorum(s.selectAnnouncers(delta.Summary) & s.selectReady()) {
 			n.replyToRequest(r.session, &wire.AggregatorMessage{
 				Body: &wire.AggregatorMessage_Ack{Ack: head.Version}, Conflict: n.getUnadoptedConflict(s, delta.Summary),
 			})
 		}
 	case r.isDiverged:
-		// An unready replica can lack acked days, and a gateway of 0.5.0 builds its next version on any manifest.
+		// An unready replica can lack acked days, so its manifest is no base for the gateway's next version.
 		if s.local.isReady {
 			n.serveManifest(s, r)
 		}

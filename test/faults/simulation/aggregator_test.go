@@ -47,6 +47,7 @@ type process struct {
 	repairs repair.Controller
 	// hasLatentDamage is set from the corruption of a file until the node has handled it.
 	hasLatentDamage bool
+	restored        replica.RestoredStores // As of the last step.
 }
 
 func newAggregator(w *world, id string) *aggregator {
@@ -122,10 +123,22 @@ func (p *process) runStep(step func()) {
 		return
 	}
 	p.node.Flush()
+	p.disconnectRestoredStores()
 	if p.hasLostData && !p.hasLatentDamage && p.catalog == w.catalog && p.node.IsReady() {
 		p.hasLostData = false
 		w.recordEvent("aggregator recovered", p.id)
 		w.checkDurability()
+	}
+}
+
+// disconnectRestoredStores does what a server does: an idle gateway would leave its store unavailable.
+func (p *process) disconnectRestoredStores() {
+	previous := p.restored
+	p.restored = *p.node.GetRestoredStores()
+	for _, g := range p.world.gateways {
+		if c := g.connection; c != nil && c.process == p && p.restored[g.store] > previous[g.store] {
+			c.isAborted = true
+		}
 	}
 }
 

@@ -38,7 +38,8 @@ type connection struct {
 	process *process
 	session *replica.Session
 	// lastPush is the head of the last push that the session received.
-	lastPush crdt.Head
+	lastPush  crdt.Head
+	isAborted bool
 }
 
 func (w *world) newEmptySource(store chain.StoreCode) source {
@@ -125,7 +126,7 @@ func (g *gateway) sendNextRequest() {
 		return
 	}
 	c, hasTimedOut := g.connection, g.protocol.IsWaiting() && g.world.now > g.deadline
-	if c == nil || c.process == nil || c.process != c.target.process || hasTimedOut {
+	if c == nil || c.process == nil || c.process != c.target.process || c.isAborted || hasTimedOut {
 		g.closeConnection()
 		g.openConnection()
 	}

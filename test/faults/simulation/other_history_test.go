@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // runNewGatewaySeed loses all replicas and the gateway of store 0. After a new gateway has synced, a member or a former
@@ -111,19 +109,13 @@ func releaseLaterHour(w *world) {
 
 // In this seed, the old disk has the new gateway's epoch and version.
 func TestOldDiskWithTheHeadOfANewGatewayConverges(t *testing.T) {
-	if knownbug.ExpectFailure(t, "no convergence") {
-		return
-	}
 	if s := runNewGatewaySeed(900304); s.failure != nil {
 		t.Fatal(s.failure)
 	}
 }
 
-// In this seed, a replica recovers after the ack of a later epoch, and answers the earlier history's state.
+// In this seed, such a disk recovers after the ack of a later epoch, while a barrier waits for that head.
 func TestOldDiskWithTheHeadOfANewGatewayIsNotAnswered(t *testing.T) {
-	if knownbug.ExpectFailure(t, "with cells that no gateway had") {
-		return
-	}
 	if s := runNewGatewaySeed(910182); s.failure != nil {
 		t.Fatal(s.failure)
 	}

@@ -16,7 +16,7 @@ type plantedBug struct{ name, file, correct, faulty string }
 
 var plantedBugs = []plantedBug{
 	{"no read barrier", "barrier.go", "sh.IsQuorum(covered)", "covered|1 != 0"},
-	{"ack without a quorum", "push.go", "s.shard.IsQuorum(s.selectAnnouncers(head) & s.selectReady())", "true"},
+	{"ack without a quorum", "push.go", "s.selectAnnouncers(delta.Summary) & s.selectReady()", "1<<63 - 1"},
 	{"no recovery at start", "recovery.go", "!isAllowed || !merged.Includes(sources)", "!isAllowed && sources == 0"},
 	{"publish without a quorum", "commit.go", " || !s.shard.IsQuorum(announcers)", ""},
 	{"a push ignores a later promise", "push.go", "case promised > head.Epoch:", "case false:"},

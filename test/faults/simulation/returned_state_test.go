@@ -3,9 +3,11 @@ package simulation
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // newWorldAfterTotalLoss has a new gateway's version 1 on b, c and d. The former replica a is down, with version 3.
@@ -74,6 +76,23 @@ func TestFormerReplicaLeavesTheAckedStateOfANewGateway(t *testing.T) {
 				t.Error("the former replica has deleted the only copy of the earlier history")
 			}
 		})
+	}
+}
+
+func TestFormerReplicaWithAnEarlierStartLeavesTheStateOfANewGateway(t *testing.T) {
+	w := newScriptedWorld(getCatalogs()[3])
+	w.gateways[0].editSummary = func(summary *wire.Summary) { summary.RecordingSince = startTime.Add(-time.Hour).Unix() }
+	w.runScript("kill g0; start g0; release g0; wait 2s; release g0; wait 2s; backup a")
+	w.moveShard(0, []string{"b", "c", "d"})
+	w.runScript("connect g0 b; release g0; wait 2s; kill a g0; restore a; wipe b c d")
+	w.loseMajority()
+	w.forgetHistory()
+	w.gateways[0].disk = w.newEmptySource(0)
+	w.gateways[0].editSummary = func(summary *wire.Summary) { summary.RecordingSince = startTime.Unix() }
+	w.runScript("start b c d; wait 5s; start g0; release g0; wait 5s; kill g0; start a; wait 20s")
+	w.requireDescription(t, "b: holds 1, answers 1")
+	if w.getAggregator("a").durable[0] == nil {
+		t.Error("the former replica has deleted the only copy of the earlier history")
 	}
 }
 
