@@ -151,7 +151,7 @@ func (r *frameReader) hasLaterSyncRecord(fileTag uint64) bool {
 }
 
 // wasSynced decides the same from the end marker, which it reaches only through intact lengths. It needs no tag, so it
-// serves the second file after damage to the last write of the first, and the files of 0.6.0, which have no sync record.
+// serves the second file after damage to the last write of the first, and the files of 0.6.0, which have no such tag.
 func (r *frameReader) wasSynced() (bool, error) {
 	refusedOffset := r.offset
 	hasFrame, err := r.skipFrame()
