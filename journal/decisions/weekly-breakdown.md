@@ -26,7 +26,19 @@ None of the rejected options was built. The first day, and not the last, makes a
 An aggregator derives each category's *excluded* folded sales from one day's cells. After a weekly table, that amount depends on seven days, which can lie in two bases. The gateway therefore sends the change,
 in one cell for each category. It is a function of released cells. It also lets a category without a weekly column take the smaller of the weekly rest and its own days' rests, so a week is never wider than its days.
 
-Queries use the table only over whole weeks. Using every whole week inside any range would help a month, but a year to date would read 52 tables for each of up to nine sides, and about 7% of the stores one by one.
+Until 0.6.0, queries used the table only if their range was whole weeks, because a year to date reads 52 tables for each of up to nine sides, and about 7% of the stores one by one.
+That was the wrong trade: the preset of 364 days showed 505 for a category that had sold about 17,800. Now every whole week inside any range counts.
+Categories under 90% of their true sales, from the real fold of synthetic grocery baskets over 378 days:
+
+| Unaligned range | Six mixed stores, before and after | Four small stores |
+|---|---|---|
+| 7 days | 28%, 28% | 88%, 88% |
+| 28 days | 28%, 14% | 88%, 73% |
+| 91 days | 28%, 11% | 88%, 29% |
+| 364 days | 28%, 9% | 88%, 25% |
+| Whole weeks | 9% | 25% |
+
+Giving each side of an offset that is no multiple of 7 its own weeks hardly helped. Splitting tables at months' ends improved small stores' months to 28%, but made the shared weeks worse, from 25% to 43%.
 
 ## Changes from the prototype
 
@@ -39,7 +51,7 @@ Queries use the table only over whole weeks. Using every whole week inside any r
 
 ## Wrong guesses
 
-- The first rule used the table only if the range had ended, so an answer for explicit dates depended on the aggregator's clock. Now only a range of over six weeks does.
+- The first rule used the table only if the range had ended, so an answer for explicit dates depended on the aggregator's clock. Then only a range of over six weeks did, and now none does.
 - The fault checker's model read the third measure of a category's outgoing cell as baskets, and reported 13 wrong footfalls. The aggregators were right.
 
 ## Results

@@ -161,7 +161,7 @@ func TestCategoryBoundsHoldTheTills(t *testing.T) {
 	}
 	requireNoError(t, f.runSteps(stepsPerDay*(2**boundsDayCount+1)))
 	days := cell.DayRange{First: firstDay + dayCount, Last: firstDay + 2*dayCount - 1}
-	if dayCount%cell.DaysPerWeek == 0 { // From a Sunday, the queries use the weekly breakdowns.
+	if dayCount%cell.DaysPerWeek == 0 { // From a Sunday, every day is in a weekly breakdown.
 		days = days.Shift(-cell.Day(days.First.Time().Weekday()))
 	}
 	requireNoError(t, f.runSteps(stepsPerDay))

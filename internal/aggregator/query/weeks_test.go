@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -108,9 +109,43 @@ func TestWeeklyBreakdownsApplyOnlyToWholeWeeks(t *testing.T) {
 			both.Filter.Store = []string{"S0", "S1"}
 			check(both, "", func(key weeklyKey) bool { return key.day >= 3 && key.day <= 16 && key.store != "S2" }, isAny)
 			if !slices.Contains(groupBy, "week") {
+				check(buildQuery(9, 16, 7, groupBy...), "_current", selectDays(9, 16, 12), isNone)
+				check(buildQuery(9, 16, 7, groupBy...), "_previous", selectDays(2, 9, 5), isNone)
 				check(buildQuery(10, 16, 7, groupBy...), "_current", selectDays(10, 16, 12), isPaired)
 				check(buildQuery(10, 16, 7, groupBy...), "_previous", selectDays(3, 9, 5), isPaired)
 				check(buildQuery(3, 9, 1, groupBy...), "_previous", selectDays(2, 8, 0), isNone)
+			}
+		}
+		// A range is the sum of its whole weeks and of the days around them, on each side of a comparison too.
+		for compareDays, parts := range map[int][][2]int{0: {{1, 2}, {3, 9}, {10, 15}}, 7: {{9, 9}, {10, 16}}} {
+			sumRanges := func(ranges ...[2]int) map[string]int64 {
+				sums := map[string]int64{}
+				for _, days := range ranges {
+					query := buildQuery(days[0], days[1], compareDays, "store")
+					query.Columns = []string{"sales_cents", "units", "sales_cents_current", "sales_cents_previous_total"}
+					if compareDays == 0 {
+						query.Columns = query.Columns[:2]
+					}
+					addColumnSums(sums, f.execute(node, query), query.Columns)
+				}
+				return sums
+			}
+			whole, expected := sumRanges([2]int{parts[0][0], parts[len(parts)-1][1]}), sumRanges(parts...)
+			if !maps.Equal(whole, expected) {
+				t.Errorf("with compare_days %d, the range has %v, and its parts %v have %v", compareDays, whole, parts, expected)
+			}
+		}
+	}
+}
+
+// addColumnSums adds the non-zero values of result's category rows to sums, by store, category and column.
+func addColumnSums(sums map[string]int64, result *model.Result, columns []string) {
+	for row := range result.IterateRows() {
+		category, hasCategory := row.GetLabel("category")
+		store, _ := row.GetLabel("store")
+		for _, column := range columns {
+			if value := row.GetValue(column); hasCategory && value != model.Null && value != 0 {
+				sums[fmt.Sprint(store, " ", category, " ", column)] += value
 			}
 		}
 	}

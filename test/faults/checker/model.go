@@ -93,7 +93,7 @@ func (t *table) addCell(chain *catalog, q *query, store *catalogStore, key cellK
 	}
 	amounts, isRead := q.getAmounts(key, values)
 	cellOverlap := q.getOverlap(chain, key)
-	if !isRead || cellOverlap == overlapNone || key.isWeekly() && !q.usesWeeks(chain) {
+	if !isRead || cellOverlap == overlapNone || key.isWeekly() && !q.usesWeek(chain, key.day) {
 		return
 	}
 	if cellOverlap == overlapPartial {

@@ -15,10 +15,10 @@ const (
 
 func (k cellKey) isWeekly() bool { return k.view >= viewWeeklyIn }
 
-// usesWeeks holds for ranges of up to six weeks, which are all that the workload has.
-func (q *query) usesWeeks(chain *catalog) bool {
-	startsWeek := time.Unix(int64(q.From)*secondsPerDay, 0).UTC().Weekday() == chain.WeekStart
-	return startsWeek && (q.To-q.From+1)%weekLength == 0 && !q.isHourly() && !q.hasDimension("day") &&
+// usesWeek reports whether q reads the weekly cells of firstDay, which is in its range.
+func (q *query) usesWeek(chain *catalog, firstDay int) bool {
+	startsWeek := time.Unix(int64(firstDay)*secondsPerDay, 0).UTC().Weekday() == chain.WeekStart
+	return startsWeek && firstDay+weekLength-1 <= int(q.To) && !q.isHourly() && !q.hasDimension("day") &&
 		(q.hasDimension("category") || q.Filter.Category != nil)
 }
 

@@ -50,7 +50,7 @@ func ResolveQuery(
 		return nil, nil, err
 	}
 	resolveTop(spec, output)
-	resolveWeeks(l, getToday, spec)
+	resolveWeeks(l, spec)
 	return spec, output, nil
 }
 

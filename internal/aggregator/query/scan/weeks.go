@@ -10,17 +10,16 @@ import (
 // weeklyBreakdownBit, in querypb.Spec.Measures, asks for the weekly breakdowns.
 const weeklyBreakdownBit = 1 << 13
 
-// maxOpenRangeDays is the longest range that uses them if it ends today. A year to date is whole weeks on one day in
-// seven, and must not cost a read for each week then.
-const maxOpenRangeDays = 6 * cell.DaysPerWeek
-
-// resolveWeeks asks for the weekly breakdowns if the query is about categories over whole weeks.
-func resolveWeeks(l *layout.Layout, getToday func() cell.Day, spec *querypb.Spec) {
-	first, end := cell.Day(spec.FirstDay), cell.Day(spec.LastDay+1)
-	if canUseWeeks(spec) && l.Catalog.GetWeekStart(first) == first && l.Catalog.GetWeekStart(end) == end &&
-		(end-first <= maxOpenRangeDays || end-1 != getToday()) {
+// resolveWeeks asks for the weekly breakdowns if the query is about categories, and its range contains a whole week.
+func resolveWeeks(l *layout.Layout, spec *querypb.Spec) {
+	if canUseWeeks(spec) && findFirstWeek(l, cell.Day(spec.FirstDay)).Last <= cell.Day(spec.LastDay) {
 		spec.Measures |= weeklyBreakdownBit
 	}
+}
+
+// findFirstWeek returns the first week that starts on or after day.
+func findFirstWeek(l *layout.Layout, day cell.Day) cell.DayRange {
+	return cell.GetWeek(l.Catalog.GetWeekStart(day + cell.DaysPerWeek - 1))
 }
 
 // canUseWeeks reports whether spec reads single categories, and has no dimension or filter that divides every week.
@@ -80,8 +79,7 @@ func (s *Scanner) scanWeeklySide(weekly weeklySide, comparison int) error {
 // readWeeks adds to the vector the weeks that start in the step, and that go to a single row.
 func (s *Scanner) readWeeks(weekly weeklySide, comparison int, columns *sums.ColumnList) error {
 	p, days := s.plans[0], s.step.days
-	firstWeek := cell.GetWeek(p.layout.Catalog.GetWeekStart(days.First + cell.DaysPerWeek - 1))
-	for week := firstWeek; week.First <= days.Last; week = week.Shift(cell.DaysPerWeek) {
+	for week := findFirstWeek(p.layout, days.First); week.First <= days.Last; week = week.Shift(cell.DaysPerWeek) {
 		for index := 0; index < len(s.step.parts) && week.Last <= p.getPeriod(week.First).Last; index++ {
 			if err := s.readWeek(&s.step.parts[index], week, weekly, comparison, columns); err != nil {
 				return err
