@@ -49,22 +49,11 @@ type revisionDirectory struct {
 // QueryBatch runs queries on one snapshot, with the failover of Query. previous is nil, or an earlier answer to the
 // same queries, which the aggregator confirms without a scan if it still holds.
 func (a *Analyst) QueryBatch(ctx context.Context, queries []Query, previous *Batch) (*Batch, error) {
-	known := a.batchDirectory.Load()
-	body, err := json.Marshal(BatchRequest{Queries: queries, KnownRevision: known.revision})
-	if err != nil {
-		return nil, err
+	entityTag := ""
+	if previous != nil {
+		entityTag = previous.entityTag
 	}
-	return sendWithFailover(ctx, a, func(ctx context.Context, replica *replica) (*Batch, error) {
-		header := http.Header{"Accept-Encoding": {"gzip"}, "Content-Type": {"application/json"}}
-		if previous != nil {
-			header.Set("If-None-Match", previous.entityTag)
-		}
-		response, err := replica.sendRequest(ctx, http.MethodPost, "/v1/batch?format=packed", header, body)
-		replica.recordResponse(err)
-		if err != nil {
-			return nil, err
-		}
-		defer response.Body.Close()
+	return sendBatch(ctx, a, queries, entityTag, func(response *http.Response, known *revisionDirectory) (*Batch, error) {
 		batch := &Batch{Timing: parseTiming(response.Header), entityTag: response.Header.Get("ETag")}
 		if response.StatusCode == http.StatusNotModified {
 			batch.Results, batch.Errors, batch.IsUnchanged = previous.Results, previous.Errors, true
@@ -72,10 +61,39 @@ func (a *Analyst) QueryBatch(ctx context.Context, queries []Query, previous *Bat
 		}
 		directory, err := batch.readReply(response, known, a.maxResultBytes)
 		if err != nil {
-			return nil, fmt.Errorf("read the batch from %s: %w", replica.baseURL, err)
+			return nil, err
 		}
 		a.batchDirectory.Store(directory)
 		return batch, nil
+	})
+}
+
+// sendBatch sends queries with failover, and passes a 200 or a 304 to readResponse. entityTag may be empty.
+func sendBatch[T any](
+	ctx context.Context, a *Analyst, queries []Query, entityTag string,
+	readResponse func(*http.Response, *revisionDirectory) (*T, error),
+) (*T, error) {
+	known := a.batchDirectory.Load()
+	body, err := json.Marshal(BatchRequest{Queries: queries, KnownRevision: known.revision})
+	if err != nil {
+		return nil, err
+	}
+	return sendWithFailover(ctx, a, func(ctx context.Context, replica *replica) (*T, error) {
+		header := http.Header{"Accept-Encoding": {"gzip"}, "Content-Type": {"application/json"}}
+		if entityTag != "" {
+			header.Set("If-None-Match", entityTag)
+		}
+		response, err := replica.sendRequest(ctx, http.MethodPost, "/v1/batch?format=packed", header, body)
+		replica.recordResponse(err)
+		if err != nil {
+			return nil, err
+		}
+		defer response.Body.Close()
+		reply, err := readResponse(response, known)
+		if err != nil {
+			return nil, fmt.Errorf("read the batch from %s: %w", replica.baseURL, err)
+		}
+		return reply, nil
 	})
 }
 

@@ -70,9 +70,12 @@ func (f *stormHourFlags) addDataFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.CellMultiplier, "cell-multiplier", o.CellMultiplier,
 		"multiplies the categories and the baskets, and so the cells")
 	flags.BoolVar(&o.IsUniform, "tidy", false, "one time zone, and no gaps, openings, closings or stalled stores")
-	flags.StringVar(&o.Mix, "mix", o.Mix, "pages (the dashboard's presets), "+
+	flags.StringVar(&o.Mix, "mix", o.Mix, "pages (the presets of the dashboard of 0.6.0), "+
+		"dashboard (those of this build's), "+
 		"managers (its polls for one store or district, with districts in the chain file), "+
 		"explore (its custom dates and store lists, with 50 store groups in the chain file) or queries (Q1 to Q5)")
+	flags.BoolVar(&o.HasUnevenVersions, "uneven-versions", o.HasUnevenVersions,
+		"give each store its own version numbers, and some a restore")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the data and the queries")
 }
 
@@ -81,6 +84,8 @@ func (f *stormHourFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.OfflineStores, "offline-stores", 0,
 		"stores that reconnect with 9 hours each (default a quarter of the stores)")
 	flags.IntVar(&o.ReturnsPerRelease, "returns", o.ReturnsPerRelease, "late returns in each release of a live store")
+	flags.Float64Var(&o.TicketlessShare, "ticketless-share", o.TicketlessShare,
+		"fraction of the stores that have no TLS session ticket at the storm")
 	flags.StringVar(&o.Scenario, "scenario", o.Scenario,
 		"storm, reconnect (no burst from the live stores), steady (no stores) or rename (cluster apply of one name)")
 	flags.Float64Var(&o.Rate, "rate", o.Rate, "dashboard queries per second; a page has about six")
@@ -90,7 +95,8 @@ func (f *stormHourFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.HasSlowLinks, "slow-links", false, "give every store a 600 ms round trip and 256 kbit/s")
 	flags.BoolVar(&o.SearchesRate, "rate-search", false,
 		"afterward, find the highest rate with a dashboard p99 under 50 ms")
-	flags.IntVar(&o.CheckEvery, "check-every", o.CheckEvery, "compare only every Nth answer with the oracle")
+	flags.IntVar(&o.CheckEvery, "check-every", o.CheckEvery,
+		"check every Nth answer in full, and only the versions and totals of the others")
 	flags.StringVar(&o.ProfileDirectory, "profile-dir", "",
 		"save each aggregator's CPU profile, from the start of the storm, in this directory")
 	flags.DurationVar(&o.ProfileDuration, "profile-duration", o.ProfileDuration,
@@ -109,6 +115,9 @@ func (f *stormHourFlags) addLocalFlags(flags *pflag.FlagSet) {
 		"cores to pin each aggregator to, if the machine has enough; 0 disables pinning")
 	flags.IntVar(&l.FirstCore, "first-core", 0, "first CPU number given to the aggregators")
 	flags.StringArrayVar(&l.AggregatorFlags, "aggregator-flag", nil, "pass this flag to each aggregator; repeatable")
+	flags.StringVar(&l.NodeBinary, "node-binary", "",
+		"path of another build's storesum, which writes the bundles and the history and runs the aggregators")
+	flags.BoolVar(&l.UsesTLS, "tls", l.UsesTLS, "analysts use TLS, for which the aggregators listen on all interfaces")
 	flags.BoolVar(&l.SharesCores, "shared-cores", false, "pin all aggregators to the same cores")
 	flags.StringVar(&l.WorkDirectory, "work-dir", "",
 		"directory for the run's temporary files (default the cache or the system's temporary directory)")
@@ -153,6 +162,7 @@ func (f *stormHourFlags) printReport(command *cobra.Command, report *stormbench.
 	} else {
 		err = report.WriteText(command.OutOrStdout())
 	}
+	fmt.Fprintln(command.ErrOrStderr(), report.FormatSummary())
 	return errors.Join(err, report.CheckAnswers())
 }
 

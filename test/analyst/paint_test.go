@@ -43,6 +43,7 @@ func startPresetCluster(b *testing.B) *localcluster.Cluster {
 	requireNoError(b, err)
 	options.Days, options.Binary = 15, clustertest.GetBinary(b)
 	localOptions.Aggregators, localOptions.CoresPerAggregator, localOptions.WorkDirectory = 3, 0, b.TempDir()
+	localOptions.UsesTLS = false
 	local, err := stormbench.StartLocal(b.Context(), options, localOptions)
 	requireNoError(b, err)
 	b.Cleanup(func() { _ = local.Close() })

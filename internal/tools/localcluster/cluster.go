@@ -45,6 +45,8 @@ type Options struct {
 	UseLinks bool
 	// OmitGateways leaves Cluster.Gateways empty, for callers that run store sync clients themselves.
 	OmitGateways bool
+	// UseTLS makes the aggregators serve HTTP with TLS. A loopback listener has none, so they listen on 0.0.0.0.
+	UseTLS bool
 }
 
 // Aggregator is one aggregator process.
@@ -181,6 +183,10 @@ func (c *Cluster) AddAggregator(entry chainfile.FileAggregator) (*Aggregator, er
 	entry.SyncAddress, err = c.reserveAddress()
 	if err != nil {
 		return nil, err
+	}
+	if c.options.UseTLS {
+		node.HTTPAddress = strings.Replace(node.HTTPAddress, "127.0.0.1", "0.0.0.0", 1)
+		node.authorityPath = filepath.Join(c.BundleDirectory, bundle.AuthorityFile)
 	}
 	entry.HTTPAddress = node.HTTPAddress
 	node.buildArguments = c.listAggregatorArguments

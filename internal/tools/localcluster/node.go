@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 )
 
 const (
@@ -41,6 +42,8 @@ type Node struct {
 	Binary string
 
 	buildArguments func() []string
+	// authorityPath is empty unless the node serves HTTP with TLS.
+	authorityPath string
 	// prepareStart, if set, precedes each start.
 	prepareStart func() error
 
@@ -75,9 +78,24 @@ func (n *Node) Start() error {
 	return nil
 }
 
+// NewEndpoint returns a client of the node's HTTP API. The caller must close it.
+func (n *Node) NewEndpoint(token string) (*client.Endpoint, error) {
+	if n.authorityPath == "" {
+		return client.NewEndpoint(n.HTTPAddress, token), nil
+	}
+	roots, err := bundle.ReadRoots(n.authorityPath)
+	if err != nil {
+		return nil, err
+	}
+	return client.NewEndpoint(n.HTTPAddress, token, client.WithTLS(bundle.BuildHTTPClientTLS(roots, nil))), nil
+}
+
 // WaitUntilReady waits for /readyz to return 200. It fails at once if the process has exited.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
-	endpoint := client.NewEndpoint(n.HTTPAddress, "")
+	endpoint, err := n.NewEndpoint("")
+	if err != nil {
+		return err
+	}
 	defer endpoint.Close()
 	return n.waitUntil(ctx, func() error { return endpoint.Call(ctx, http.MethodGet, "/readyz", nil, nil) })
 }

@@ -38,6 +38,7 @@ func isPage(timing sample) bool { return timing.Kind == workload.Page }
 func (r *Report) addBreakdown(samples []sample, duration time.Duration) {
 	pageLatencies := summarizeSamples(samples, isPage)
 	r.PageP50Ms, r.PageP99Ms = pageLatencies.P50Ms, pageLatencies.P99Ms
+	r.NewClientPages = summarizeSamples(samples, func(timing sample) bool { return timing.IsFromNewClient })
 	var answered []sample
 	var refusalDelays []time.Duration
 	for _, timing := range samples {

@@ -131,6 +131,11 @@ func startIdleCluster(b *testing.B, adjustOptions func(*Options, *LocalOptions))
 		b.Fatal(err)
 	}
 	b.Cleanup(func() { _ = local.Close() })
+	if options.HasUnevenVersions {
+		if err := local.releaseFirstHours(b.Context()); err != nil {
+			b.Fatal(err)
+		}
+	}
 	versions, err := local.readVersions(b.Context())
 	if err := errors.Join(err, local.waitForSums(b.Context())); err != nil {
 		b.Fatal(err)

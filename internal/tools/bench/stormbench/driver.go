@@ -82,6 +82,10 @@ func newDriver(options Options, target Target) (*Driver, error) {
 	}
 	driver.sender.checkEvery = int64(options.CheckEvery)
 	driver.sender.analyst = client.NewAnalyst(addresses, token, client.WithTLS(tlsConfig))
+	driver.sender.newAnalyst = client.NewAnalyst(addresses, token, client.WithTLS(tlsConfig))
+	directoryQuery := driver.Model.BuildReferenceQuery(workload.Probe, 0).Query
+	directoryQuery.Filter.Store = []string{catalog.Stores[0].ID}
+	driver.sender.directoryQuery = []client.Query{directoryQuery}
 	driver.httpClient = &http.Client{
 		Transport: &http.Transport{TLSClientConfig: tlsConfig.Clone(), DisableCompression: true},
 	}
@@ -90,6 +94,7 @@ func newDriver(options Options, target Target) (*Driver, error) {
 
 func (d *Driver) close() {
 	d.sender.analyst.Close()
+	d.sender.newAnalyst.Close()
 	d.httpClient.CloseIdleConnections()
 }
 
@@ -110,8 +115,7 @@ func DriveCluster(ctx context.Context, options Options, target Target) (*Report,
 
 // RunQuery runs one query, whose answer Finish checks.
 func (d *Driver) RunQuery(ctx context.Context, query *workload.Query) (*check.Answer, error) {
-	answer, _, err := d.sender.runQuery(ctx, query)
-	return answer, err
+	return d.sender.runQuery(ctx, query)
 }
 
 // Finish runs the rate search, if there is one, and then checks every answer that the driver has received.
@@ -127,9 +131,12 @@ func (d *Driver) Finish(ctx context.Context, report *Report) error {
 		}
 	}
 	answers, checked := d.sender.answers, d.sender.checkedAnswers
-	d.options.reportProgress("checking %d of %d answers", len(checked), len(answers))
-	failures := check.NewOracle(d.Model).FindWrongAnswers(checked, d.round.Single)
+	oracle := check.NewOracle(d.Model)
+	d.options.reportProgress("checking the versions and totals of %d answers", len(answers))
+	failures := oracle.FindWrongTotals(answers, d.round.Single)
 	failures = append(failures, check.FindVersionRegressions(answers, d.Model.Stores)...)
+	d.options.reportProgress("checking %d answers in full", len(checked))
+	failures = append(failures, oracle.FindWrongAnswers(checked, d.round.Single)...)
 	report.AnswerCount, report.CheckedAnswerCount = len(answers), len(checked)
 	report.WrongAnswerCount, report.WrongAnswers = len(failures), listDistinctErrors(failures)
 	return nil
@@ -152,15 +159,18 @@ func (d *Driver) newSchedule(rate float64) *workload.Schedule {
 	return d.Model.NewSchedule(d.options.Mix, d.Model.GetReleaseDay(d.round.Storm), rate)
 }
 
-// readVersions returns each store's current version.
+// readVersions returns each store's current version of the model.
 func (d *Driver) readVersions(ctx context.Context) ([]uint64, error) {
 	answer, err := d.RunQuery(ctx, d.Model.BuildReferenceQuery(workload.Probe, 0))
 	if err != nil {
 		return nil, fmt.Errorf("read the stores' versions: %w", err)
 	}
+	if err := d.sender.refreshDirectories(ctx); err != nil {
+		return nil, err
+	}
 	versions := make([]uint64, d.Model.Stores)
 	for store, version := range answer.Versions.IterateVersions() {
-		versions[store] = version
+		versions[store] = d.Model.GetModelVersion(store, version)
 	}
 	lowest, highest := slices.Min(versions), slices.Max(versions)
 	if lowest < d.Model.GetVersion() || highest > d.Model.GetVersion()+maxReleasedHours {
@@ -186,12 +196,15 @@ func (d *Driver) buildScripts(versions []uint64, report *Report) ([]storehost.Sc
 		script := &scripts[store]
 		script.BundleDirectory = filepath.Join(d.target.InitDirectory, "stores", model.Catalog.Stores[store].ID)
 		script.IsOffline = model.IsOffline(store) && d.options.Scenario != ScenarioRename
+		script.LacksTickets = model.LacksTickets(store)
 		summary := model.BuildSummary(store, model.GetVersion(), d.getHistoryDigest(store))
 		if versions[store] > summary.Version {
 			delta, _ := model.BuildDelta(store, summary, versions[store])
 			summary = delta.Summary
 		}
-		script.Start, err = proto.Marshal(summary)
+		start := proto.CloneOf(summary)
+		start.Version = model.GetWireVersion(store, start.Version)
+		script.Start, err = proto.Marshal(start)
 		if err != nil {
 			return err
 		}
@@ -201,11 +214,12 @@ func (d *Driver) buildScripts(versions []uint64, report *Report) ([]storehost.Sc
 		}
 		for _, version := range steps {
 			delta, cellCount := model.BuildDelta(store, summary, version)
+			summary = proto.CloneOf(delta.Summary)
+			model.SetWireVersions(delta)
 			encoded, err := proto.Marshal(delta)
 			if err != nil {
 				return err
 			}
-			summary = delta.Summary
 			script.Deltas = append(script.Deltas, encoded)
 			if version == d.round.Storm && d.isInStorm(store) {
 				stormCells.Add(int64(cellCount))

@@ -143,7 +143,8 @@ func (r *feedRun) requireEqualTotals() {
 // startFeedRun returns a cluster whose stores are connected.
 func startFeedRun(b *testing.B) (*feedRun, *storehost.Fleet) {
 	r := &feedRun{b: b, Local: startIdleCluster(b, func(options *Options, local *LocalOptions) {
-		options.OfflineStores, options.CheckEvery = 0, 1<<30
+		options.OfflineStores, options.CheckEvery, local.UsesTLS = 0, 1<<30, false
+		options.HasUnevenVersions = false // measureRelease compares all stores with one version.
 		// Under the real clock, every store would have a row for each day since the history's end.
 		local.AggregatorFlags = append(local.AggregatorFlags, "--manual-clock", workload.StormDay.Time().Format(time.RFC3339))
 	})}

@@ -44,9 +44,8 @@ func loadHistory(model *workload.Model, catalog *chain.Catalog, directory string
 	return storage.BulkLoad(directory, catalog, model.GetFirstDay(), workload.StormDay, model.AppendHistory, getSummary)
 }
 
-// openHistory returns a closed data directory under parent that holds all shards of the model's history, and each
-// store's digest. It loads the history unless an earlier run has.
-func openHistory(model *workload.Model, parent string) (dataDirectory string, digests []uint64, err error) {
+// getHistoryName returns a directory name that identifies the model's history.
+func getHistoryName(model *workload.Model) string {
 	hasher := xxh3.New()
 	fmt.Fprint(hasher, model.History, model.Catalog.ChainID)
 	for _, store := range model.Catalog.Stores {
@@ -55,8 +54,13 @@ func openHistory(model *workload.Model, parent string) (dataDirectory string, di
 	for _, template := range model.Templates {
 		fmt.Fprintln(hasher, cell.SumHashes(template.Cells))
 	}
-	directory := filepath.Join(parent,
-		fmt.Sprintf("history-%s-%dx%d-%08x", model.Cells, model.Stores, model.Days, uint32(hasher.Sum64())))
+	return fmt.Sprintf("history-%s-%dx%d-%08x", model.Cells, model.Stores, model.Days, uint32(hasher.Sum64()))
+}
+
+// openHistory returns a closed data directory under parent that holds all shards of the model's history, and each
+// store's digest. It loads the history unless an earlier run has.
+func openHistory(model *workload.Model, parent string) (dataDirectory string, digests []uint64, err error) {
+	directory := filepath.Join(parent, getHistoryName(model))
 	encoded, err := os.ReadFile(filepath.Join(directory, historyDigestsName))
 	if errors.Is(err, fs.ErrNotExist) {
 		encoded, err = writeHistory(model, directory)
@@ -128,14 +132,18 @@ func openSums(ctx context.Context, model *workload.Model, storageDirectory strin
 	return directory, os.Rename(output, directory)
 }
 
-// linkFiles creates target with a hard link to each file of source. A node replaces such a file, and never modifies it.
+// linkFiles creates target with a hard link to each file under source. A node replaces a file of its history or sums,
+// and never modifies it.
 func linkFiles(source, target string) error {
-	entries, err := os.ReadDir(source)
-	err = errors.Join(err, os.MkdirAll(target, 0o700))
-	for index := 0; index < len(entries) && err == nil; index++ {
-		err = os.Link(filepath.Join(source, entries[index].Name()), filepath.Join(target, entries[index].Name()))
-	}
-	return err
+	return fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(filepath.Join(target, path), 0o700)
+		}
+		return os.Link(filepath.Join(source, path), filepath.Join(target, path))
+	})
 }
 
 // forEachStore calls visit for every store, in parallel.

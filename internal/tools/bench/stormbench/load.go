@@ -1,10 +1,8 @@
 package stormbench
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +33,12 @@ type sample struct {
 	refusal            error
 	// refusalDelay is the time from scheduled to a refusal.
 	refusalDelay time.Duration
+	// page is nil unless a page has had a reply that collectSamples has yet to decode.
+	page *receivedPage
+}
+
+func (s *sample) setRefusal(refusal error, delay time.Duration) {
+	s.refusal, s.refusalDelay, s.latency = refusal, delay, answerTimeout
 }
 
 // reply is what a sample keeps of an answer.
@@ -46,14 +50,17 @@ type reply struct {
 
 // sender sends queries through the client library, and keeps every sample and answer.
 type sender struct {
-	analyst       *client.Analyst
-	recorder      check.Recorder
-	inFlight      sync.WaitGroup
-	inFlightCount atomic.Int32
-	// checkEvery is the stride of the answers that keep what the oracle needs.
+	// newAnalyst sends the pages with IsFromNewClient, and analyst everything else.
+	analyst, newAnalyst *client.Analyst
+	recorder            check.Recorder
+	inFlight            sync.WaitGroup
+	inFlightCount       atomic.Int32
+	// checkEvery is the stride of the answers that keep what the oracle needs to check them in full.
 	checkEvery   int64
 	requestCount atomic.Int64
-	lastAnswers  sync.Map // Each polled *workload.Query to its lastAnswer.
+	lastPages    sync.Map // Each polled *workload.Query to its last *receivedPage with a body.
+	// directoryQuery is a batch of one store, from whose reply a client learns the store ids.
+	directoryQuery []client.Query
 
 	mutex          sync.Mutex
 	samples        []sample
@@ -61,21 +68,14 @@ type sender struct {
 	checkedAnswers []*check.Answer
 }
 
-// sendQuery runs query in the background. onAnswer, unless nil, receives its answer.
+// sendQuery runs query in the background. onAnswer, unless nil, receives the answer to a query that is not a page.
 func (s *sender) sendQuery(
 	ctx context.Context, query *workload.Query, scheduled time.Time, onAnswer func(*check.Answer),
 ) {
 	s.inFlight.Go(func() {
-		timing := sample{Query: query, scheduled: scheduled, sendDelay: time.Since(scheduled), latency: answerTimeout}
-		var answer *check.Answer
-		answer, timing.reply, timing.refusal = s.runQuery(ctx, query)
-		if timing.refusal == nil {
-			timing.latency = answer.Received.Sub(scheduled)
-			if onAnswer != nil {
-				onAnswer(answer)
-			}
-		} else {
-			timing.refusalDelay = time.Since(scheduled)
+		timing := sample{Query: query, scheduled: scheduled, sendDelay: time.Since(scheduled)}
+		if err := s.sendTimedQuery(ctx, &timing, onAnswer); err != nil {
+			timing.setRefusal(err, time.Since(scheduled))
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -83,59 +83,78 @@ func (s *sender) sendQuery(
 	})
 }
 
-// runQuery runs query and keeps its answer for the check.
-func (s *sender) runQuery(ctx context.Context, query *workload.Query) (*check.Answer, reply, error) {
+func (s *sender) sendTimedQuery(ctx context.Context, timing *sample, onAnswer func(*check.Answer)) (err error) {
 	defer s.inFlightCount.Add(-1)
 	if s.inFlightCount.Add(1) > maxQueriesInFlight {
-		return nil, reply{}, errTooManyInFlight
+		return errTooManyInFlight
 	}
+	isChecked := s.selectForCheck()
+	if timing.Kind == workload.Page {
+		timing.page, err = s.fetchPage(ctx, timing.Query, isChecked)
+		timing.latency = time.Since(timing.scheduled)
+		return err
+	}
+	var answer *check.Answer
+	answer, timing.serverTiming, err = s.runSingleQuery(ctx, timing.Query, isChecked)
+	if err != nil {
+		return err
+	}
+	timing.latency = answer.Received.Sub(timing.scheduled)
+	if onAnswer != nil {
+		onAnswer(answer)
+	}
+	return nil
+}
+
+// selectForCheck reports whether the oracle checks the next answer in full.
+func (s *sender) selectForCheck() bool { return s.requestCount.Add(1)%s.checkEvery == 0 }
+
+// runQuery runs query, and keeps its answer for a check in full. The answer's time includes its decoding.
+func (s *sender) runQuery(ctx context.Context, query *workload.Query) (*check.Answer, error) {
+	if query.Kind != workload.Page {
+		answer, _, err := s.runSingleQuery(ctx, query, true)
+		return answer, err
+	}
+	page, err := s.fetchPage(ctx, query, true)
+	if err != nil {
+		return nil, err
+	}
+	s.decodePage(page)
+	if page.refusal != nil {
+		return nil, page.refusal
+	}
+	page.answer.Received = time.Now()
+	return page.answer, nil
+}
+
+func (s *sender) runSingleQuery(
+	ctx context.Context, query *workload.Query, isChecked bool,
+) (*check.Answer, client.Timing, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	isChecked := s.requestCount.Add(1)%s.checkEvery == 0
-	answer, details, err := s.sendRequest(ctx, query, isChecked)
+	sent := time.Now()
+	result, err := s.analyst.Query(ctx, &query.Query)
 	if err != nil {
-		return nil, reply{}, err
+		return nil, client.Timing{}, err
 	}
+	answer, err := s.recorder.Record(query, result, sent, time.Now())
+	if err == nil {
+		s.addAnswer(answer, isChecked)
+	}
+	return answer, result.Timing, err
+}
+
+func (s *sender) addAnswer(answer *check.Answer, isChecked bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.answers = append(s.answers, answer)
-	if isChecked && !details.isUnchanged {
+	if isChecked {
 		s.checkedAnswers = append(s.checkedAnswers, answer)
 	}
-	return answer, details, nil
 }
 
-func (s *sender) sendRequest(ctx context.Context, query *workload.Query, isChecked bool) (*check.Answer, reply, error) {
-	sent := time.Now()
-	if query.Kind != workload.Page {
-		result, err := s.analyst.Query(ctx, &query.Query)
-		if err != nil {
-			return nil, reply{}, err
-		}
-		answer, err := s.recorder.Record(query, result, sent, time.Now())
-		return answer, reply{serverTiming: result.Timing}, err
-	}
-	last := s.getLastAnswer(query)
-	batch, err := s.analyst.QueryBatch(ctx, query.Batch, last.batch)
-	received := time.Now()
-	if err != nil {
-		return nil, reply{}, err
-	}
-	details := reply{batch.Timing, batch.BodyBytes, batch.IsUnchanged}
-	if batch.IsUnchanged {
-		return last.buildConfirmedAnswer(query, sent, received), details, nil
-	}
-	if queryError := cmp.Or(batch.Errors...); queryError != nil {
-		return nil, reply{}, queryError
-	}
-	if count := batch.Results[0].Coverage.Unavailable.Count(); count > 0 {
-		return nil, reply{}, fmt.Errorf("%d stores are unavailable", count)
-	}
-	answer := s.recorder.RecordPage(query, batch.Results, sent, received, isChecked)
-	if query.IsPolled {
-		s.setLastAnswer(query, *batch, answer)
-	}
-	return answer, details, nil
+func (s *sender) countRequests() uint64 {
+	return s.analyst.GetRequestCount() + s.newAnalyst.GetRequestCount()
 }
 
 // sendSchedule sends the schedule's queries at their offsets from start, whatever their latency. It returns when the
@@ -143,7 +162,7 @@ func (s *sender) sendRequest(ctx context.Context, query *workload.Query, isCheck
 func (s *sender) sendSchedule(
 	ctx context.Context, schedule *workload.Schedule, start, end time.Time, isFinished func() bool,
 ) error {
-	for {
+	for nextRefresh := start; ; {
 		next := schedule.GetNext()
 		scheduled := start.Add(next.Offset)
 		if !scheduled.Before(end) && isFinished() {
@@ -153,13 +172,18 @@ func (s *sender) sendSchedule(
 			return err
 		}
 		s.sendQuery(ctx, next.Query, scheduled, nil)
+		if next.Kind == workload.Page && scheduled.After(nextRefresh) {
+			nextRefresh = scheduled.Add(directoryRefreshInterval)
+			s.inFlight.Go(func() { _ = s.refreshDirectories(ctx) }) // A failure only makes later replies larger.
+		}
 	}
 }
 
-// collectSamples waits for the queries in flight, and returns the samples since the last call that were scheduled at or
-// after start.
+// collectSamples waits for the queries in flight, decodes the pages, and returns the samples since the last call that
+// were scheduled at or after start.
 func (s *sender) collectSamples(start time.Time) []sample {
 	s.inFlight.Wait()
+	s.decodeSamples()
 	samples := filterSamples(s.samples, func(timing sample) bool { return !timing.scheduled.Before(start) })
 	s.samples = nil
 	return samples

@@ -44,7 +44,7 @@ type Options struct {
 	MachineNumber int `json:"machine_number,omitempty"`
 	// SearchesRate adds the search for the highest rate with a dashboard p99 under rateSearchLimitMs.
 	SearchesRate bool `json:"-"`
-	// CheckEvery is the stride of the answers that the oracle checks. Every answer is checked for monotonic versions.
+	// CheckEvery is the stride of the answers that the oracle checks in full, beyond their versions and totals.
 	CheckEvery int `json:"-"`
 	// ProfileDirectory, unless empty, receives each aggregator's CPU profile of ProfileDuration from the storm's start.
 	ProfileDirectory string        `json:"-"`
@@ -68,6 +68,11 @@ type LocalOptions struct {
 	SharesCores        bool `json:"shared_cores"`
 	// AggregatorFlags are added to each aggregator's command line.
 	AggregatorFlags []string `json:"aggregator_flags,omitempty"`
+	// UsesTLS makes the analysts connect with TLS.
+	UsesTLS bool `json:"tls"`
+	// NodeBinary, unless empty, is the storesum executable of another build, which writes the bundles and the history and
+	// runs the aggregators.
+	NodeBinary string `json:"node_binary,omitempty"`
 	// WorkDirectory receives the run's temporary directory. Empty means the system's default.
 	WorkDirectory string `json:"-"`
 	// CacheDirectory, unless empty, keeps histories between runs, and is the default WorkDirectory.
@@ -84,12 +89,12 @@ func GetPreset(name string) (Options, LocalOptions, error) {
 				Stores: 2400, Days: 400, Cells: workload.FoldedCells, BasketsPerStore: 16700,
 				CellMultiplier: 1, Seed: 1,
 			},
-			OfflineStores: 600, ReturnsPerRelease: 20, Mix: workload.PageMix,
+			OfflineStores: 600, ReturnsPerRelease: 20, Mix: workload.PageMix, HasUnevenVersions: true, TicketlessShare: 0.25,
 		},
 		Scenario: ScenarioStorm, Rate: 200, CheckEvery: 1,
 		Window: 20 * time.Second, WarmUp: 2 * time.Second, ProfileDuration: 2 * time.Second, Progress: io.Discard,
 	}
-	local := LocalOptions{Aggregators: 3, Fault: FaultNone, CoresPerAggregator: 4}
+	local := LocalOptions{Aggregators: 3, Fault: FaultNone, CoresPerAggregator: 4, UsesTLS: true}
 	switch name {
 	case "reference":
 	case "small":
@@ -98,7 +103,7 @@ func GetPreset(name string) (Options, LocalOptions, error) {
 	case "large":
 		// The chain has as many baskets and late returns as the reference chain.
 		options.Stores, options.OfflineStores, options.BasketsPerStore, options.ReturnsPerRelease = 24000, 6000, 1667, 2
-		options.Rate, local.Aggregators = 2000, 6
+		options.Rate, options.CheckEvery, local.Aggregators = 2000, 100, 6
 	default:
 		return options, local, fmt.Errorf("preset=%q must be reference, small or large", name)
 	}

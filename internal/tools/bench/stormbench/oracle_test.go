@@ -51,6 +51,49 @@ func TestOracleAgreesOnAClosedStore(t *testing.T) {
 	}
 }
 
+func TestOracleRejectsWrongTotals(t *testing.T) {
+	t.Parallel()
+	options, localOptions := buildTestOptions(t)
+	options.Days = 16
+	local, err := StartLocal(t.Context(), options, localOptions)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer local.Close()
+	if err := local.releaseFirstHours(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	oracle, schedule := check.NewOracle(local.Model), local.newSchedule(1)
+	for range 50 {
+		page := schedule.BuildDashboardQuery()
+		batch, err := local.sender.analyst.QueryBatch(t.Context(), page.Batch, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		findFailures := func(maxVersion uint64) []error {
+			answer := new(check.Recorder).RecordPage(page, batch.Results, time.Now(), time.Now(), false)
+			return oracle.FindWrongTotals([]*check.Answer{answer}, maxVersion)
+		}
+		for _, failure := range findFailures(local.round.Live) {
+			t.Error(failure)
+		}
+		if batch.Results[0].Versions[0].Stores == nil && findFailures(local.round.Live-1) == nil {
+			t.Errorf("%s: the oracle accepts an unreleased version", page.Describe())
+		}
+		for index, result := range batch.Results {
+			for _, name := range []string{"sales_cents", "refund_cents", "footfall", "sales_cents_previous"} {
+				if column := result.GetMeasure(name); column != nil {
+					column.Total++
+					if findFailures(local.round.Live) == nil {
+						t.Errorf("%s: the oracle accepts a wrong %s in query %d", page.Describe(), name, index)
+					}
+					column.Total--
+				}
+			}
+		}
+	}
+}
+
 func TestOracleRejectsWrongPages(t *testing.T) {
 	t.Parallel()
 	options, localOptions := buildTestOptions(t)

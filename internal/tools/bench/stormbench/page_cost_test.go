@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 )
 
@@ -36,23 +37,49 @@ func readOwnCPUTime() time.Duration {
 }
 
 // BenchmarkPageCost sends the pages of each mix one at a time to idle aggregators. It reports their CPU
-// time and the client's, and the compressed size of the replies. Run it with -benchtime 1000x.
+// time and the client's, and the compressed size of the replies. It then does the same for extracts. Run it with
+// -benchtime 10s.
 func BenchmarkPageCost(b *testing.B) {
 	mixes := strings.Split(*pageCostMixes, ",")
 	local := startIdleCluster(b, func(options *Options, localOptions *LocalOptions) {
-		options.Mix, options.Binary, localOptions.CoresPerAggregator = mixes[len(mixes)-1], *pageCostBinary, 0
+		options.Mix, localOptions.NodeBinary, localOptions.CoresPerAggregator = mixes[len(mixes)-1], *pageCostBinary, 0
 		options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, *pageCostProfileDuration
 	})
 	for _, mix := range mixes {
 		local.options.Mix, local.options.ProfileDirectory = mix, filepath.Join(*pageCostProfile, mix)
 		b.Run(mix, local.measurePageCost)
 	}
+	for _, format := range []string{"csv", "parquet"} {
+		local.options.ProfileDirectory = filepath.Join(*pageCostProfile, format)
+		b.Run("extract_"+format, func(b *testing.B) { local.measureExtractCost(b, format) })
+	}
+}
+
+// measureExtractCost exports every store by day, over the last days that give at most maxRowCount rows.
+func (l *Local) measureExtractCost(b *testing.B, format string) {
+	const maxRowCount = 2_000_000
+	dayCount := min(maxRowCount/l.Model.Stores, l.Model.Days)
+	query := &client.Query{
+		From: (workload.StormDay - cell.Day(dayCount)).String(), To: (workload.StormDay - 1).String(),
+		GroupBy: []string{client.DimensionStore, client.DimensionDay},
+	}
+	byteCount := 0
+	reportCPU := l.startCPUMeasurement(b)
+	for b.Loop() {
+		file, err := l.sender.analyst.Export(b.Context(), query, format)
+		if err != nil {
+			b.Fatal(err)
+		}
+		byteCount = len(file.Content)
+	}
+	reportCPU("extract")
+	b.ReportMetric(float64(byteCount), "B/extract")
 }
 
 // BenchmarkQueryCost is BenchmarkPageCost for Q1 to Q6, over their reference ranges.
 func BenchmarkQueryCost(b *testing.B) {
 	local := startIdleCluster(b, func(options *Options, localOptions *LocalOptions) {
-		options.Mix, options.Binary, localOptions.CoresPerAggregator = workload.QueryMix, *pageCostBinary, 0
+		options.Mix, localOptions.NodeBinary, localOptions.CoresPerAggregator = workload.QueryMix, *pageCostBinary, 0
 		options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, 2*time.Second
 	})
 	for _, kind := range []workload.Kind{workload.Q1, workload.Q2, workload.Q3, workload.Q4, workload.Q5, workload.Q6} {
@@ -87,7 +114,7 @@ func (l *Local) startCPUMeasurement(b *testing.B) (reportCPU func(unit string)) 
 }
 
 func (l *Local) measurePageCost(b *testing.B) {
-	const pageCount = 1000
+	const pageCount = 5000
 	pages := l.listPages(pageCount)
 	var bodySizes []int
 	reportCPU := l.startCPUMeasurement(b)
@@ -112,7 +139,7 @@ func (l *Local) measurePageCost(b *testing.B) {
 func BenchmarkPollCost(b *testing.B) {
 	const pageCount, loopCount = 200, 8
 	local := startIdleCluster(b, func(options *Options, localOptions *LocalOptions) {
-		options.Mix, options.Binary, localOptions.CoresPerAggregator = workload.ManagerMix, *pageCostBinary, 0
+		options.Mix, localOptions.NodeBinary, localOptions.CoresPerAggregator = workload.ManagerMix, *pageCostBinary, 0
 		options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, 4*time.Second
 	})
 	pages, batches := local.listPages(pageCount), make([]*client.Batch, pageCount)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/storehost"
 )
@@ -19,7 +18,10 @@ const replaceAfter = 5 * time.Second
 func (l *Local) measureReplacement(ctx context.Context, faultTime time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
-	spare := client.NewEndpoint(l.cluster.Aggregators[l.report.Aggregators].HTTPAddress, l.cluster.OperatorToken)
+	spare, err := l.cluster.Aggregators[l.report.Aggregators].NewEndpoint(l.cluster.OperatorToken)
+	if err != nil {
+		return err
+	}
 	defer spare.Close()
 	for isReplica := false; !isReplica; {
 		var status aggregator.Status
@@ -34,7 +36,7 @@ func (l *Local) measureReplacement(ctx context.Context, faultTime time.Time) err
 		isReplica = status.IsReady && len(status.Shards) > 0 && !slices.ContainsFunc(status.Shards, isMoving)
 	}
 	l.report.ReplacedMs = toMilliseconds(time.Since(faultTime) - replaceAfter)
-	err := l.waitForSums(ctx)
+	err = l.waitForSums(ctx)
 	l.report.ReplacedSumsMs = toMilliseconds(time.Since(faultTime) - replaceAfter)
 	return err
 }

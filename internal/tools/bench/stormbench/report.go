@@ -32,20 +32,22 @@ type Report struct {
 	RequestCount   uint64  `json:"request_count"`
 	PageRate       float64 `json:"page_rate"`
 	MeanPageBytes  int     `json:"mean_page_bytes"`
+	PageCPUMs      float64 `json:"page_cpu_ms"`
 	RefusalP99Ms   float64 `json:"refusal_p99_ms"`
 	GeneratorCores float64 `json:"generator_cores"`
 	SendDelayP99Ms float64 `json:"send_delay_p99_ms"`
 
-	Queries      map[workload.Kind]Latencies `json:"queries"`
-	StormPhase   Latencies                   `json:"dashboard_during_drain"`
-	OfflineAcks  Latencies                   `json:"offline_acks"`
-	BurstAcks    Latencies                   `json:"burst_acks"`
-	LiveAcks     Latencies                   `json:"live_acks"`
-	Nodes        []NodeUsage                 `json:"nodes"`
-	MeanParts    LatencyParts                `json:"mean_parts_ms"`
-	TailParts    LatencyParts                `json:"tail_parts_ms"`
-	SlowestPages []SlowPage                  `json:"slowest_pages,omitempty"`
-	RateSteps    []RateStep                  `json:"rate_steps,omitempty"`
+	Queries        map[workload.Kind]Latencies `json:"queries"`
+	NewClientPages Latencies                   `json:"new_client_pages"`
+	StormPhase     Latencies                   `json:"dashboard_during_drain"`
+	OfflineAcks    Latencies                   `json:"offline_acks"`
+	BurstAcks      Latencies                   `json:"burst_acks"`
+	LiveAcks       Latencies                   `json:"live_acks"`
+	Nodes          []NodeUsage                 `json:"nodes"`
+	MeanParts      LatencyParts                `json:"mean_parts_ms"`
+	TailParts      LatencyParts                `json:"tail_parts_ms"`
+	SlowestPages   []SlowPage                  `json:"slowest_pages,omitempty"`
+	RateSteps      []RateStep                  `json:"rate_steps,omitempty"`
 
 	WrongAnswers []string `json:"wrong_answers,omitempty"`
 	Refusals     []string `json:"refusals,omitempty"`
@@ -167,6 +169,14 @@ func (r *Report) CheckAnswers() error {
 		return fmt.Errorf("%d answers are wrong; the first is %s", r.WrongAnswerCount, r.WrongAnswers[0])
 	}
 	return nil
+}
+
+// FormatSummary returns the main figures on one line.
+func (r *Report) FormatSummary() string {
+	return fmt.Sprintf("rate=%g page_rate=%g page_p50_ms=%g page_p99_ms=%g refused=%d wrong=%d/%d page_cpu_ms=%g "+
+		"drain_ms=%g visibility_p99_ms=%g runtime_mb=%.0f mean_page_bytes=%d generator_cores=%g send_delay_p99_ms=%g",
+		r.Options.Rate, r.PageRate, r.PageP50Ms, r.PageP99Ms, r.RefusedCount, r.WrongAnswerCount, r.AnswerCount, r.PageCPUMs,
+		r.DrainMs, r.VisibilityP99Ms, r.RuntimeMB, r.MeanPageBytes, r.GeneratorCores, r.SendDelayP99Ms)
 }
 
 // WriteText writes the report as YAML, with the same names as its JSON form and one line for each flat object.

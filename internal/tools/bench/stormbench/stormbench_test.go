@@ -31,7 +31,7 @@ func buildTestOptions(t *testing.T) (Options, LocalOptions) {
 func checkReport(t *testing.T, options Options, report *Report) {
 	t.Helper()
 	if err := report.CheckAnswers(); err != nil || report.CheckedAnswerCount < report.Queries[workload.Page].Count+1 ||
-		report.PageRate == 0 {
+		report.PageRate == 0 || report.NewClientPages.Count > report.Queries[workload.Page].Count/10+1 {
 		t.Errorf("checked %d answers: %v", report.CheckedAnswerCount, err)
 	}
 	if report.OfflineAcks.Count == 0 || report.OfflineAcks.Count+report.BurstAcks.Count != options.Stores-1 {

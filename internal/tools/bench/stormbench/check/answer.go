@@ -77,6 +77,8 @@ type Answer struct {
 	Versions *client.Result
 	// tables holds the results of a page, or of a query with a limit. Other queries keep only Summary.
 	tables []table
+	// totals has one element for each query of the request.
+	totals []queryTotals
 	// gapHash is the sum of hashGap over a page's gaps, other than the days before recording began.
 	gapHash uint64
 }
@@ -126,6 +128,7 @@ func (r *Recorder) Record(query *workload.Query, result *client.Result, sent, re
 		columns[index] = column.Values
 		answer.Total[index], answer.Unallocated[index] = replaceNull(column.Total), replaceNull(column.Unallocated)
 	}
+	answer.totals = []queryTotals{newQueryTotals(&query.Query, result)}
 	rows := newTable(result)
 	if query.Limit > 0 {
 		answer.tables = []table{rows}
@@ -140,11 +143,12 @@ func (r *Recorder) Record(query *workload.Query, result *client.Result, sent, re
 	return answer, nil
 }
 
-// RecordPage returns the Answer for the results of a page. Without keepsRows, only its versions can be checked.
+// RecordPage returns the Answer for the results of a page. Without keepsRows, only FindWrongAnswers cannot check it.
 func (r *Recorder) RecordPage(
 	page *workload.Query, results []*client.Result, sent, received time.Time, keepsRows bool,
 ) *Answer {
 	answer := &Answer{Query: page, Sent: sent, Received: received, Versions: r.internVersions(results[0])}
+	answer.totals = listPageTotals(page.Batch, results)
 	if !keepsRows {
 		return answer
 	}

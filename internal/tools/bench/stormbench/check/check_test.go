@@ -228,7 +228,7 @@ func TestVersionTimeline(t *testing.T) {
 	if failures := check.FindVersionRegressions(append(overlapping, newAnswer(5, 6, 7)), 1); len(failures) != 1 {
 		t.Errorf("got %v, expected one regression", failures)
 	}
-	if visible := check.FindVisibleTimes(overlapping, 1, 6); visible[0].Unix() != 5 {
+	if visible := check.FindVisibleTimes(overlapping, []uint64{6}); visible[0].Unix() != 5 {
 		t.Errorf("version 6 was visible at second %d, expected 5", visible[0].Unix())
 	}
 }

@@ -34,6 +34,10 @@ type interval struct {
 	mayBeNull bool
 }
 
+func (i interval) contains(value int64) bool {
+	return i.low <= float64(value) && float64(value) <= i.high || value == client.Null && i.mayBeNull
+}
+
 func (i interval) subtract(other interval) interval {
 	return interval{i.low - other.high, i.high - other.low, i.mayBeNull || other.mayBeNull}
 }
@@ -129,9 +133,7 @@ func (e *evaluation) compareColumns(actual *table) error {
 			if index < len(actual.keys) {
 				key, value = actual.keys[index], values.Values[index]
 			}
-			expected := e.predictValue(column, key)
-			isInRange := expected.low <= float64(value) && float64(value) <= expected.high
-			if !isInRange && (value != client.Null || !expected.mayBeNull) {
+			if expected := e.predictValue(column, key); !expected.contains(value) {
 				return fmt.Errorf("%s is %d in row %d of %d, expected %+v", values.Name, value, index, len(actual.keys), expected)
 			}
 		}

@@ -97,6 +97,8 @@ type evaluation struct {
 	roleIndexes       []int
 	totalFootfallRule footfallRule
 	sides             map[comparisonOperand]*expectation
+	// evaluateSide fills sides. It is sumRows, unless only totals are checked.
+	evaluateSide func(comparisonOperand) *expectation
 
 	// uses and terms are indexed by template*hourCountLimit + hourCount. terms caches listTerms.
 	uses  *sparseArray[templateUse]
@@ -112,6 +114,7 @@ func (o *Oracle) newEvaluation(query *client.Query, stores []*timeline) *evaluat
 		Oracle: o, query: query, storeGroups: map[uint64][]*timeline{}, sides: map[comparisonOperand]*expectation{},
 		uses: newSparseArray[templateUse](useCount), terms: make([][]term, useCount),
 	}
+	e.evaluateSide = e.sumRows
 	e.assignRoles()
 	e.hasSlot = e.groupsBy(client.DimensionHour) || e.groupsBy(client.DimensionHourOfDay)
 	e.hasRefundsPaid = query.RefundBasis == "return_date"
@@ -204,9 +207,13 @@ func (e *evaluation) getSumIndex(product cell.Product, slot cell.Slot) int {
 
 // getSide returns one side of the answer, which it evaluates on first use.
 func (e *evaluation) getSide(s comparisonOperand) *expectation {
-	if e.sides[s] != nil {
-		return e.sides[s]
+	if e.sides[s] == nil {
+		e.sides[s] = e.evaluateSide(s)
 	}
+	return e.sides[s]
+}
+
+func (e *evaluation) sumRows(s comparisonOperand) *expectation {
 	result := &expectation{rows: map[uint64]Figures{}, ownDays: map[uint64]ownDayCount{}}
 	var refunds [][]lateRefund
 	for storeHash, stores := range e.storeGroups {
@@ -225,7 +232,6 @@ func (e *evaluation) getSide(s comparisonOperand) *expectation {
 			})
 		}
 	}
-	e.sides[s] = result
 	return result
 }
 

@@ -3,6 +3,7 @@ package check
 import (
 	"sync"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
@@ -16,11 +17,18 @@ type Oracle struct {
 	index       *chain.Index
 	projections sync.Map // projectionKey to []cell.Cell
 	timelines   sync.Map // storeVersion to *timeline
+	selections  sync.Map // The text of a filter to []chain.StoreCode
+	// storesByKey maps the Row.Key of a result by store to that store.
+	storesByKey map[uint64]chain.StoreCode
 }
 
 // NewOracle returns the oracle of model.
 func NewOracle(model *workload.Model) *Oracle {
-	return &Oracle{model: model, index: chain.NewIndex(model.Catalog)}
+	o := &Oracle{model: model, index: chain.NewIndex(model.Catalog), storesByKey: map[uint64]chain.StoreCode{}}
+	for store := range chain.StoreCode(model.Stores) {
+		o.storesByKey[o.hashStore([]string{client.DimensionStore}, store)] = store
+	}
+	return o
 }
 
 // grain lists the parts of a cell's key that a query depends on.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 )
 
@@ -54,22 +55,52 @@ func describeFailure(answer *Answer, failure error) error {
 	return fmt.Errorf("%s: %w", answer.Query.Describe(), failure)
 }
 
-// readVersions returns each store's version in result, or 0 for a store that it does not list.
+// readVersions returns each store's version of the model in result, or 0 for a store that it does not list.
 func (o *Oracle) readVersions(result *client.Result, maxVersion uint64) ([]uint64, error) {
 	versions := make([]uint64, o.model.Stores)
-	for store, version := range result.IterateVersions() {
-		if versions[store] != 0 || version < o.model.GetVersion() || version > maxVersion {
-			return nil, fmt.Errorf("store code %d is listed twice, or its version %d is outside %d to %d",
-				store, version, o.model.GetVersion(), maxVersion)
+	return versions, o.fillVersions(versions, result, maxVersion)
+}
+
+// fillVersions is readVersions into versions, which must be zero.
+func (o *Oracle) fillVersions(versions []uint64, result *client.Result, maxVersion uint64) error {
+	minVersion := o.model.GetVersion()
+	for store, wireVersion := range result.IterateVersions() {
+		version := o.model.GetModelVersion(store, wireVersion)
+		if versions[store] != 0 || version < minVersion || version > maxVersion {
+			return fmt.Errorf("store code %d is listed twice, or has not released its version %d", store, wireVersion)
 		}
 		versions[store] = version
 	}
-	return versions, nil
+	return nil
 }
 
 // listSelectedStores returns the stores that the query's filter selects, each of which must have a version.
 func (o *Oracle) listSelectedStores(query *client.Query, versions []uint64) (stores []*timeline, err error) {
-	catalog, filter := o.model.Catalog, query.Filter
+	for _, store := range o.selectStores(&query.Filter) {
+		if versions[store] == 0 {
+			return nil, o.describeMissingVersion(store)
+		}
+		stores = append(stores, o.getTimeline(storeVersion{store, versions[store]}))
+	}
+	return stores, nil
+}
+
+func (o *Oracle) describeMissingVersion(store chain.StoreCode) error {
+	return fmt.Errorf("store %s has no version", o.model.Catalog.Stores[store].ID)
+}
+
+// selectStores returns the codes of the stores that filter selects. The caller must not modify them.
+func (o *Oracle) selectStores(filter *client.Filter) []chain.StoreCode {
+	key := fmt.Sprintf("%q %q %q %q", filter.Store, filter.StoreGroup, filter.Region, filter.Attribute)
+	stores, found := o.selections.Load(key)
+	if !found {
+		stores, _ = o.selections.LoadOrStore(key, o.evaluateFilter(filter))
+	}
+	return stores.([]chain.StoreCode)
+}
+
+func (o *Oracle) evaluateFilter(filter *client.Filter) (stores []chain.StoreCode) {
+	catalog := o.model.Catalog
 	listedStores, groupMembers := o.newStoreSet(), o.newStoreSet()
 	for _, id := range filter.Store {
 		listedStores[o.index.Stores[id]] = true
@@ -89,15 +120,11 @@ func (o *Oracle) listSelectedStores(query *client.Query, versions []uint64) (sto
 		for name, values := range filter.Attribute {
 			isSelected = isSelected && slices.Contains(values, store.Attributes[name])
 		}
-		if !isSelected {
-			continue
+		if isSelected {
+			stores = append(stores, store.Code)
 		}
-		if versions[store.Code] == 0 {
-			return nil, fmt.Errorf("store %s has no version", store.ID)
-		}
-		stores = append(stores, o.getTimeline(storeVersion{store.Code, versions[store.Code]}))
 	}
-	return stores, nil
+	return stores
 }
 
 // newQueryCheck returns a function that checks an answer to query whose version list is that of result.
@@ -179,10 +206,10 @@ func checkFloors(floors []uint64, versions *client.Result) error {
 	return nil
 }
 
-// FindVisibleTimes returns, for each store, when the first answer with at least minVersion was received, or the zero
-// Time.
-func FindVisibleTimes(answers []*Answer, storeCount int, minVersion uint64) []time.Time {
-	visibleTimes := make([]time.Time, storeCount)
+// FindVisibleTimes returns, for each store, when the first answer with at least its element of minVersions was
+// received, or the zero Time.
+func FindVisibleTimes(answers []*Answer, minVersions []uint64) []time.Time {
+	visibleTimes := make([]time.Time, len(minVersions))
 	isSeen := map[*client.Result]bool{}
 	for _, answer := range sortByTime(answers, getReceivedTime) {
 		if isSeen[answer.Versions] {
@@ -190,7 +217,7 @@ func FindVisibleTimes(answers []*Answer, storeCount int, minVersion uint64) []ti
 		}
 		isSeen[answer.Versions] = true
 		for store, version := range answer.Versions.IterateVersions() {
-			if version >= minVersion && visibleTimes[store].IsZero() {
+			if version >= minVersions[store] && visibleTimes[store].IsZero() {
 				visibleTimes[store] = answer.Received
 			}
 		}

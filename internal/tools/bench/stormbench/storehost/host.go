@@ -29,6 +29,8 @@ type Script struct {
 	BundleDirectory string
 	// IsOffline takes the store's link down between the first delta and the storm.
 	IsOffline bool
+	// LacksTickets discards the store's TLS session tickets before the storm, as their expiry or a restart does.
+	LacksTickets bool
 	// Start is the encoded wire.Summary that the aggregators hold.
 	Start []byte
 	// Deltas holds consecutive encoded wire.Delta values: one before the storm, one in the storm and, for a
@@ -62,6 +64,7 @@ type store struct {
 	isOffline bool
 	source    *scriptedSource
 	link      link
+	bundle    *bundle.Bundle
 	client    *uplink.Client
 
 	mutex sync.Mutex
@@ -80,6 +83,12 @@ func (s *store) recordAck(version uint64) {
 			s.ackTimes[index] = now
 			close(s.acked[index])
 		}
+	}
+}
+
+func (s *store) discardTickets() {
+	for _, aggregator := range s.bundle.Catalog.Aggregators {
+		s.bundle.BuildGatewayTLS(aggregator.ID, nil).ClientSessionCache.Put("", nil) // That cache has a single key.
 	}
 }
 
@@ -161,8 +170,11 @@ func (h *Host) Prepare(request *PrepareRequest, _ *struct{}) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, s := range h.stores {
+	for index, s := range h.stores {
 		s.link.setDown(s.isOffline)
+		if request.Scripts[index].LacksTickets {
+			s.discardTickets()
+		}
 	}
 	runtime.GC()
 	return nil
@@ -173,7 +185,7 @@ func (h *Host) startStore(script *Script, shape shaper.Shape) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &store{id: loaded.ID, isOffline: script.IsOffline}
+	s := &store{id: loaded.ID, isOffline: script.IsOffline, bundle: loaded}
 	s.link = link{shaper: shaper.Link{Shape: shape}, counters: &h.counters}
 	s.source, err = newScriptedSource(script, func(err error) { h.fail(fmt.Errorf("store %s: %w", s.id, err)) })
 	if err != nil {

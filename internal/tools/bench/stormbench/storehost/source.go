@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -25,9 +26,15 @@ type scriptedSource struct {
 	deltas    []*wire.Delta
 	onFailure func(error)
 
-	releasedCount atomic.Int32
-	ackedVersion  atomic.Uint64
+	// sentCount is the value of releasedCount at the last ReadDelta.
+	releasedCount, sentCount atomic.Int32
+	ackedVersion             atomic.Uint64
 }
+
+// A gateway is one too, and so awaits the confirmed catalog before it pushes on a new connection.
+var _ uplink.RefoldingSource = (*scriptedSource)(nil)
+
+func (s *scriptedSource) HasUnsentReleases() bool { return s.sentCount.Load() < s.releasedCount.Load() }
 
 func newScriptedSource(script *Script, onFailure func(error)) (*scriptedSource, error) {
 	source := &scriptedSource{states: []*wire.Summary{{}}, onFailure: onFailure}
@@ -64,6 +71,7 @@ func (s *scriptedSource) ReadDelta(fromVersion uint64, manifest *wire.Manifest) 
 	if manifest != nil || start < 0 {
 		return nil, s.rejectRequest(fmt.Sprintf("request for whole days or from version %d", fromVersion))
 	}
+	s.sentCount.Store(int32(end))
 	blocks, err := mergeBlocks(s.deltas[start:end])
 	return &wire.Delta{FromVersion: fromVersion, Summary: proto.CloneOf(s.states[end]), Blocks: blocks}, err
 }

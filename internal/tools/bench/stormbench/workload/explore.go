@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain/chainfile"
@@ -23,9 +22,6 @@ const (
 	// listPlaceholder is a template's store id that stands for a whole list.
 	listPlaceholder = "list"
 )
-
-// getExploreTemplates returns the equally likely templates of ExploreMix.
-var getExploreTemplates = sync.OnceValue(func() []pageTemplate { return readTemplates(ExploreMix) })
 
 // addExploreDimensions adds the attribute and the overlapping store groups that only ExploreMix has.
 func (h History) addExploreDimensions(file *chainfile.File) {
@@ -52,13 +48,13 @@ func (h History) sampleStoreList(random *rand.Rand) []int {
 // buildExplorePage draws a template whose range fits in the history, a uniform position for that range, a store list
 // and two store groups.
 func (s *Schedule) buildExplorePage() *Query {
-	templates, catalog := getExploreTemplates(), s.model.Catalog
+	templates, catalog := getTemplates(ExploreMix), s.model.Catalog
 	var template pageTemplate
 	var days cell.DayRange
 	positionCount := 0
 	for positionCount < 1 {
 		template = templates[s.random.IntN(len(templates))]
-		days = ParseRange(&template.Queries[0])
+		days = ParseRange(template.queries[0])
 		positionCount = cell.DayRange{First: s.model.GetFirstDay(), Last: s.today}.CountDays() - days.CountDays() + 1
 	}
 	parameters, _ := s.samplePageParameters()

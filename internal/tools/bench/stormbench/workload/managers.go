@@ -2,7 +2,6 @@ package workload
 
 import (
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/storesum/storesum/internal/chain/chainfile"
@@ -17,9 +16,6 @@ const (
 	// navigationShare is the fraction of the requests in which a manager replaces the open page with another view.
 	navigationShare = 0.1
 )
-
-// getManagerTemplates returns the equally likely templates of ManagerMix.
-var getManagerTemplates = sync.OnceValue(func() []pageTemplate { return readTemplates(ManagerMix) })
 
 // addDistricts adds the attribute that only ManagerMix has.
 func addDistricts(file *chainfile.File) {
@@ -56,7 +52,7 @@ func (s *Schedule) selectOpenPage() *Query {
 
 // buildManagerPage draws a view of a uniformly distributed store, or of its district.
 func (s *Schedule) buildManagerPage() *Query {
-	templates, store := getManagerTemplates(), &s.model.Catalog.Stores[s.random.IntN(s.model.Stores)]
+	templates, store := getTemplates(ManagerMix), &s.model.Catalog.Stores[s.random.IntN(s.model.Stores)]
 	parameters, _ := s.samplePageParameters()
 	parameters.attributes = store.Attributes
 	parameters.listStoreIDs = func(placeholders []string) []string {

@@ -25,6 +25,8 @@ const (
 	streamQueries
 	streamProfiles
 	streamExploreChain
+	streamVersions
+	streamTickets
 )
 
 // Template is one day of cells, ascending, with Day 0.

@@ -1,6 +1,7 @@
 // Prints a seeded sample of views, one JSON object to a line, with the batch that the dashboard's own modules build for
 // each. Standard input is a reply of GET /v1/catalog. Filter ids are placeholders, which pages.go replaces.
-// The argument is the mix: pages, managers, or explore, whose views have custom dates that end yesterday.
+// The arguments are the mix and the number of views. The mix is dashboard, managers, or explore, whose views have custom
+// dates that end yesterday. templates.go describes the output.
 
 import { createHash } from 'node:crypto';
 import { readFileSync } from 'node:fs';
@@ -9,7 +10,6 @@ import { addDays } from '../../../../../web/static/dates.js';
 import { buildQueries, encodeBatch, listLevels, resolveBoard } from '../../../../../web/static/queries.js';
 import { applyChanges, CHOICES, parseView, resolveView } from '../../../../../web/static/view.js';
 
-const VIEW_COUNT = 1000;
 /** The probability that a parameter of CHOICES does not have its default value. */
 const CHANGE_PROBABILITIES = { range: 0.4, days: 0.7, compare: 0.6, measure: 0.4 };
 const DEFAULT_CHANGE_PROBABILITY = 0.1;
@@ -47,9 +47,13 @@ const MANAGER_LOCATION_DRILLS = [
   [0.2, { 'attribute.district': 'id', location_level: 'store' }],
 ];
 const MAX_EXPLORE_DAYS = 366;
-const mix = process.argv[2];
+const [mix, viewCount] = process.argv.slice(2);
 const isExploreMix = mix === 'explore';
-const DRILLS_BY_MIX = { pages: LOCATION_DRILLS, explore: EXPLORE_LOCATION_DRILLS, managers: MANAGER_LOCATION_DRILLS };
+const DRILLS_BY_MIX = {
+  dashboard: LOCATION_DRILLS,
+  explore: EXPLORE_LOCATION_DRILLS,
+  managers: MANAGER_LOCATION_DRILLS,
+};
 
 let drawCount = 0;
 const drawUniform = () => createHash('sha256').update(String(drawCount++)).digest().readUInt32LE() / 2 ** 32;
@@ -99,8 +103,10 @@ function drawView(catalog) {
 
 const catalog = indexCatalog(JSON.parse(readFileSync(0, 'utf8')));
 const problemStoreIDs = Array(15).fill('id');
-for (let index = 0; index < VIEW_COUNT; index++) {
-  const view = index === 0 && mix === 'pages' ? '' : drawView(catalog);
+/** @type {Map<string, number>} */
+const queryIndexes = new Map();
+for (let index = 0; index < Number(viewCount); index++) {
+  const view = index === 0 && mix === 'dashboard' ? '' : drawView(catalog);
   const queries = buildQueries(resolveView(parseView(view), catalog), catalog, problemStoreIDs);
   // The page orders shares by their amounts. The mix orders by the share, which reads every store, so that its
   // figures stay comparable across releases.
@@ -112,5 +118,14 @@ for (let index = 0; index < VIEW_COUNT; index++) {
   }
   // The dates are only in the queries, where they are moved.
   const undatedView = applyChanges(view, { from: '', to: '' });
-  console.log(JSON.stringify({ view: undatedView, queries: JSON.parse(encodeBatch(queries, catalog)).queries }));
+  const line = { view: undatedView, new_queries: [], query_indexes: [] };
+  for (const query of JSON.parse(encodeBatch(queries, catalog)).queries) {
+    const text = JSON.stringify(query);
+    if (!queryIndexes.has(text)) {
+      queryIndexes.set(text, queryIndexes.size);
+      line.new_queries.push(query);
+    }
+    line.query_indexes.push(queryIndexes.get(text));
+  }
+  console.log(JSON.stringify(line));
 }

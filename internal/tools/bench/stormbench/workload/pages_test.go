@@ -3,9 +3,11 @@ package workload
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -21,9 +23,21 @@ func TestPagesEqualTheDashboard(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("node is not on PATH")
 	}
-	compareTemplates(t, PageMix, map[string]string{FormatAttribute: "id"})
-	compareTemplates(t, ExploreMix, map[string]string{FormatAttribute: "id", bannerAttribute: "id"})
+	compareTemplates(t, DashboardMix, map[string]string{FormatAttribute: "id"})
 	compareTemplates(t, ManagerMix, map[string]string{FormatAttribute: "id", districtAttribute: "id"})
+}
+
+// Published figures are comparable only while these mixes stay the same.
+func TestFrozenTemplatesAreUnchanged(t *testing.T) {
+	for mix, expected := range map[string]string{
+		PageMix:    "e798ffef98bcd401ba6107e9f56aa51462f3b070f0f396aa38f15ffe1f5dfbc3",
+		ExploreMix: "15b0667c4376a6ccbff0c67d74a44bb57096d4f337b44c5f1bee12b6636d44df",
+	} {
+		content, err := templateFiles.ReadFile(mix + templateFileSuffix)
+		if actual := fmt.Sprintf("%x", sha256.Sum256(content)); err != nil || actual != expected {
+			t.Errorf("the templates of mix=%s have the SHA-256 %s, expected %s: %v", mix, actual, expected, err)
+		}
+	}
 }
 
 func compareTemplates(t *testing.T, mix string, attributes map[string]string) {
@@ -37,7 +51,7 @@ func compareTemplates(t *testing.T, mix string, attributes map[string]string) {
 		"ranges": ranges, "stores": members, "categories": members,
 		"fiscal_periods": []cell.DayRange{{Last: cell.MaxDay}}, "correction_window_days": 30,
 	})
-	command := exec.Command("node", "pages.mjs", mix)
+	command := exec.Command("node", "pages.mjs", mix, "1000")
 	command.Stdin, command.Stderr = bytes.NewReader(reply), os.Stderr
 	expected, err := command.Output()
 	if err != nil {

@@ -63,6 +63,8 @@ type Query struct {
 	View  string
 	// IsPolled is set for a page that a Schedule returns repeatedly, to be sent with the tag of its last answer.
 	IsPolled bool
+	// IsFromNewClient is set for a page whose client knows no earlier version list.
+	IsFromNewClient bool
 }
 
 // CountQueries returns the number of queries in the request.

@@ -53,7 +53,7 @@ type History struct {
 type Shape struct {
 	History
 	// Mix is the mix of the dashboard queries. ExploreMix adds store groups and an attribute to the chain file, and
-	// ManagerMix another attribute. Every chain serves PageMix and QueryMix.
+	// ManagerMix another attribute. Every chain serves PageMix, DashboardMix and QueryMix.
 	Mix string `json:"mix"`
 	// OfflineStores is the number of stores that miss OfflineHours releases and reconnect in the storm.
 	OfflineStores int `json:"offline_stores"`
@@ -61,6 +61,10 @@ type Shape struct {
 	ReturnsPerRelease int `json:"returns_per_release"`
 	// Corrections is the number of further late returns in each store's first release after the history.
 	Corrections int `json:"corrections"`
+	// HasUnevenVersions gives each store its own numbering of the releases after the history. See GetWireVersion.
+	HasUnevenVersions bool `json:"uneven_versions"`
+	// TicketlessShare is the fraction of the stores that have no TLS session ticket when the storm starts.
+	TicketlessShare float64 `json:"ticketless_share"`
 }
 
 // Validate reports the first field that is out of range.
@@ -76,8 +80,11 @@ func (s Shape) Validate() error {
 		return fmt.Errorf("baskets_per_store=%d must be positive", s.BasketsPerStore)
 	case s.CellMultiplier < 1 || s.CellMultiplier > maxCellMultiplier:
 		return fmt.Errorf("cell_multiplier=%d must be from 1 to %d", s.CellMultiplier, maxCellMultiplier)
-	case !slices.Contains([]string{"", PageMix, ExploreMix, ManagerMix, QueryMix}, s.Mix):
-		return fmt.Errorf("mix=%q must be %s, %s, %s or %s", s.Mix, PageMix, ExploreMix, ManagerMix, QueryMix)
+	case !slices.Contains([]string{"", PageMix, DashboardMix, ExploreMix, ManagerMix, QueryMix}, s.Mix):
+		return fmt.Errorf("mix=%q must be %s, %s, %s, %s or %s",
+			s.Mix, PageMix, DashboardMix, ExploreMix, ManagerMix, QueryMix)
+	case !(s.TicketlessShare >= 0 && s.TicketlessShare <= 1):
+		return fmt.Errorf("ticketless_share=%g must be from 0 to 1", s.TicketlessShare)
 	case s.OfflineStores < 0 || s.OfflineStores > s.Stores:
 		return fmt.Errorf("offline_stores=%d must be from 0 to stores=%d", s.OfflineStores, s.Stores)
 	case s.ReturnsPerRelease < 0 || s.Corrections < 0:
@@ -100,6 +107,11 @@ func (h History) GetReleaseDay(version uint64) cell.Day {
 
 // IsOffline reports whether store is one of the OfflineStores, which are consecutive stores and so whole regions.
 func (s Shape) IsOffline(store chain.StoreCode) bool { return int(store) < s.OfflineStores }
+
+// LacksTickets reports whether store is in the TicketlessShare.
+func (s Shape) LacksTickets(store chain.StoreCode) bool {
+	return float64(s.hashKey(streamTickets, uint64(store), 0)>>11)/(1<<53) < s.TicketlessShare
+}
 
 // OfflineHours is the number of releases that an offline store sends when it reconnects.
 const OfflineHours = 9

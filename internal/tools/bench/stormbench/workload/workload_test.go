@@ -135,3 +135,12 @@ func TestExplorePagesVary(t *testing.T) {
 			len(ranges), len(offsets), len(groupIDs), twoAttributeCount)
 	}
 }
+
+// The oracle has no rule for weekly breakdowns, whose use differs between builds.
+func TestTemplatesHaveNoWeeklyCells(t *testing.T) {
+	for index, template := range workloadtest.NewModel(t, workload.FoldedCells).Templates {
+		if slices.ContainsFunc(template.Cells, func(c cell.Cell) bool { return c.View.IsWeekly() }) {
+			t.Errorf("template %d has a weekly cell", index)
+		}
+	}
+}
