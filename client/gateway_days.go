@@ -19,6 +19,8 @@ type ControlTotals struct {
 	Footfall    int64 `json:"footfall"`
 	// TransactionCount counts the sales, returns and voids that are dated on the day. Nil is not compared.
 	TransactionCount *int64 `json:"transaction_count,omitempty"`
+	// Units are those of the sales, before returns. Nil is not compared.
+	Units *int64 `json:"units,omitempty"`
 }
 
 // DayClose is the reply of POST /v1/days/{date}/close.

@@ -20,6 +20,9 @@ func TestSaleUnderItsAliasIsADuplicateBeforeAndAfterTheFlags(t *testing.T) {
 				s.settle()
 			}
 			s.requireNetByDay(netWithReturnOnDay2)
+			if origins[1] == originWatcher {
+				s.closeWithRecordedCounts(4, 4)
+			}
 			s.requireFlaggedDays(4)
 		}
 	}

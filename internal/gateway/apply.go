@@ -24,6 +24,7 @@ func (e *engine) applyRecord(r *link.Record) error {
 	e.countActivity(r)
 	e.noteOrigin(r)
 	e.noteRevisedDays(r)
+	e.noteWatchedRecord(r)
 	isSettled := e.state.Lanes.SettledDays.contains(r.Day)
 	if !isSettled {
 		e.countLateBuyer(r)

@@ -20,6 +20,8 @@ type ControlTotals struct {
 	Footfall    *int64 `json:"footfall,omitempty"`
 	// TransactionCount counts the sales, returns and voids that are dated on the day.
 	TransactionCount *int64 `json:"transaction_count,omitempty"`
+	// Units are those of the sales, before returns.
+	Units *int64 `json:"units,omitempty"`
 }
 
 // listFields returns the sorted names of the fields that are set.
@@ -40,11 +42,14 @@ func (c ControlTotals) canVerify() bool {
 // differing fields. If either sales_cents or refund_cents can be the one that differs, it is refund_cents, which flags
 // earlier days too.
 func (c ControlTotals) findDifferences(received dayTotals) (fewest map[string]int64) {
-	fields := map[string]*int64{"sales_cents": c.SalesCents, "refund_cents": c.RefundCents, "footfall": c.Footfall}
+	fields := map[string]*int64{
+		"sales_cents": c.SalesCents, "refund_cents": c.RefundCents, "footfall": c.Footfall, "units": c.Units,
+	}
 	for _, candidate := range received.listTillTotals() {
 		differences := map[string]int64{}
 		for name, sum := range map[string]int64{
 			"sales_cents": candidate.sales.Cents, "refund_cents": candidate.refundCents, "footfall": candidate.sales.Count,
+			"units": candidate.sales.Units,
 		} {
 			if control := fields[name]; control != nil && *control != sum {
 				differences[name] = *control - sum
@@ -170,7 +175,10 @@ func (e *engine) prepareCloses(
 			comparedDays.add(day, day)
 		}
 		e.needsCheckpoint = e.needsCheckpoint || hasTotals
-		e.rejected.acceptControlTotals(day, sent[day])
+		// A relay repeats a close by itself, which is no evidence about the receipts that have followed the first one.
+		if isChanged || isCallerLocal || options.ForcesRun || !e.mayHoldReceipts(day) {
+			e.rejected.acceptControlTotals(day, sent[day])
+		}
 		if sent[day] != (ControlTotals{}) {
 			e.state.Recovery.OutdatedTotalDays.remove(day, day)
 		}
@@ -178,7 +186,7 @@ func (e *engine) prepareCloses(
 			e.state.ExplainedDays.add(day, day)
 		}
 	}
-	return comparedDays, nil
+	return comparedDays, e.retryHeldReceipts(slices.Sorted(maps.Keys(changed)))
 }
 
 // findControlDifferences is compareControlTotals, but totals below the adopted sales or refunds differ too.

@@ -18,7 +18,8 @@ var localCaller = CloseOptions{IsCallerLocal: true}
 
 func (s *testStore) closeWithTotals(offset int, salesCents, refundCents, footfall int64) DayClose {
 	s.t.Helper()
-	result, err := s.CloseDay(getTestDay(offset), ControlTotals{&salesCents, &refundCents, &footfall, nil}, localCaller)
+	totals := ControlTotals{SalesCents: &salesCents, RefundCents: &refundCents, Footfall: &footfall}
+	result, err := s.CloseDay(getTestDay(offset), totals, localCaller)
 	s.requireNoError(err)
 	return result
 }

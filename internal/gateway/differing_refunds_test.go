@@ -174,11 +174,11 @@ func TestMissingReturnThatEqualsARefundedVoidFlagsEarlierDays(t *testing.T) {
 		totals   ControlTotals
 		expected string
 	}{
-		"return":               {ControlTotals{new(int64(1900)), new(int64(100)), nil, new(int64(22))}, "0..0"},
-		"return without count": {ControlTotals{new(int64(1900)), new(int64(100)), nil, nil}, "0..0"},
-		"higher sales":         {ControlTotals{new(int64(2055)), new(int64(100)), nil, new(int64(22))}, ""},
-		"lower sales":          {ControlTotals{new(int64(1945)), new(int64(100)), nil, new(int64(22))}, ""},
-		"sale with footfall":   {ControlTotals{new(int64(2055)), new(int64(100)), new(int64(21)), new(int64(22))}, ""},
+		"return":               {ControlTotals{new(int64(1900)), new(int64(100)), nil, new(int64(22)), nil}, "0..0"},
+		"return without count": {ControlTotals{new(int64(1900)), new(int64(100)), nil, nil, nil}, "0..0"},
+		"higher sales":         {ControlTotals{new(int64(2055)), new(int64(100)), nil, new(int64(22)), nil}, ""},
+		"lower sales":          {ControlTotals{new(int64(1945)), new(int64(100)), nil, new(int64(22)), nil}, ""},
+		"sale with footfall":   {ControlTotals{new(int64(2055)), new(int64(100)), new(int64(21)), new(int64(22)), nil}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newVerifiedStore(t)

@@ -97,6 +97,7 @@ func (e *engine) refreshCoverage() {
 	e.refreshRecordingSince()
 	e.checkAwaitedClaims()
 	e.refreshLaneCoverage()
+	e.refreshWatchedDays()
 	e.listOverdueVoids()
 	e.listDirectPosts()
 	e.addWaitingGaps()

@@ -21,7 +21,8 @@ type importState struct {
 	LatestImportedTime int64 `json:"latest_imported_time,omitempty"`
 	// UnlinkedDays has, by the day of a refund, the days that may have its original under an id of another origin.
 	UnlinkedDays map[cell.Day]daySet `json:"unlinked_days,omitempty"`
-	// DoubledDays have watched receipts that a till has evidently posted too.
+	Watched      watchedState        `json:"watched,omitzero"`
+	// DoubledDays is read only by the migration to version 10.
 	DoubledDays daySet `json:"doubled_days,omitempty"`
 	// RevisedDays has each imported day that is unverified or differs, with the other days that its refunds have changed.
 	// markMissingRefunds adds those that a missing refund would have changed.

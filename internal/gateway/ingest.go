@@ -67,6 +67,11 @@ func (e *engine) ingestBatches(group []*batch) error {
 		return refusal.New(refusal.Overloaded, "the gateway is at its limit of %d unreleased transactions or %d bytes "+
 			"of log; see GET /v1/status, or POST /v1/settle", maxPendingCount, maxLogBytes)
 	}
+	return e.recordBatches(group)
+}
+
+// recordBatches is ingestBatches without the limits, so it returns no refusal.
+func (e *engine) recordBatches(group []*batch) error {
 	reading := e.clock.readTime()
 	hasHistory := false
 	var linkedIDs []string
@@ -278,6 +283,9 @@ func (e *engine) ingestLine(
 	}
 	if err := cmp.Or(e.checkVoidOfSplitReceipt(added), e.checkLinks(added)); err != nil {
 		return nil, err
+	}
+	if rejected := e.checkVerifiedDay(added, arrived); rejected != nil {
+		return nil, rejected
 	}
 	if added.GetMagnitude() > e.getMagnitudeLimit() {
 		return nil, newRejection(CodeInvalid, `the absolute "amount_cents" or "units" of the lines sum to so much that `+

@@ -250,8 +250,9 @@ func (e *engine) refreshLaneDoubts() error {
 	if err := e.flagLaneLosses(); err != nil {
 		return err
 	}
+	hasWatched := e.markWatchedDays()
 	e.refreshUnackedOutsideDays()
-	if hasEdits || hasInherited {
+	if hasEdits || hasInherited || hasWatched {
 		return e.refreshCaveats()
 	}
 	return nil

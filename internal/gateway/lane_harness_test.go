@@ -24,6 +24,8 @@ type testOutbox struct {
 	confirmations []lane.Confirmation
 	// watchedID is that of a line whose id a watcher has derived.
 	watchedID string
+	// hasFileSource makes it the outbox of a relay that watches files, and hasDerivedIDs marks all its lines.
+	hasFileSource, hasDerivedIDs bool
 	// isOfProtocol1 makes it an outbox of release 0.5.0.
 	isOfProtocol1 bool
 }
@@ -66,13 +68,13 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 	if len(o.confirmations) > 0 {
 		header.Confirmations, header.CopyCount = o.confirmations[header.First:], 2
 	}
-	header.IsSignOff = through.After(s.clock.now)
+	header.IsSignOff, header.HasFileSource = through.After(s.clock.now), o.hasFileSource
 	if o.isOfProtocol1 {
 		header = header.ConvertToVersion1()
 	}
 	lines := encodeLines(s.t, o.lines[header.First:])
 	for index := range lines {
-		lines[index].HasDerivedID = o.watchedID != "" && lines[index].ID == o.watchedID
+		lines[index].HasDerivedID = o.hasDerivedIDs || o.watchedID != "" && lines[index].ID == o.watchedID
 	}
 	report, err = s.IngestLane(header, lines)
 	if err != nil || report.IsOutOfSequence {

@@ -80,6 +80,8 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		}
 		member.isReplay = header.IsRestart || cursor.ClaimTime == 0
 		member.lane.claimTime = time.UnixMilli(cursor.ClaimTime)
+		watchedDays := e.findWatchedDays(cursor, header, reading).subtract(e.state.Watched.Days)
+		e.state.Watched.Days.addAll(watchedDays)
 		linkedIDs, err = e.ingestBatch(member, reading)
 		e.noteReplacedOutbox(cursor, header)
 		e.noteClosedLosses(cursor, header)
@@ -99,7 +101,7 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		if exchange := (doubtExchange{header.Doubts, ownDoubts}); exchange != lanes.Exchanges[header.Lane] {
 			changed.Exchanges = map[string]doubtExchange{header.Lane: exchange}
 		}
-		encoded, _ := json.Marshal(laneRecord{changed, member.lane.doubts, unexpectedDays}) // No value can fail.
+		encoded, _ := json.Marshal(laneRecord{changed, member.lane.doubts, unexpectedDays, watchedDays}) // No value can fail.
 		e.log.Append(append([]byte{byte(link.KindLaneCursor)}, encoded...))
 		lanes.mergeCursors(changed)
 	} else {
@@ -114,6 +116,7 @@ func (e *engine) buildLaneReply(cursor lane.Cursor, header lane.Header, reading 
 	reply := cursor.BuildReply(header)
 	reply.ChainID, reply.StoreID, reply.ChainRevision = e.catalog.ChainID, e.store.ID, e.catalog.Revision
 	reply.CorrectionWindowDays, reply.TillsRetry = e.catalog.CorrectionWindowDays, e.store.TillsRetry
+	reply.AwaitedTotals = e.listAwaitedTotals(reading)
 	reply.Time = reading.getLatest().UTC()
 	switch {
 	case e.clock.reader == nil:
@@ -158,11 +161,12 @@ func (s *session) getReplayedDays(reading clockReading) cell.DayRange {
 	return cell.DayRange{First: s.getReplayStart(), Last: s.getDay(reading.getLatest().Add(maxFutureTime).Unix())}
 }
 
-// laneRecord is the payload of a link.KindLaneCursor record: one cursor, and the doubts that its batch has raised.
+// laneRecord is the payload of a link.KindLaneCursor record: one cursor, and what its batch has added to the flags.
 type laneRecord struct {
 	laneCursors
 	Doubts         doubts `json:"doubts,omitzero"`
 	UnexpectedDays daySet `json:"unexpected_days,omitempty"`
+	WatchedDays    daySet `json:"watched_days,omitempty"`
 }
 
 // laneCursors is part of a checkpoint.
@@ -190,11 +194,12 @@ func (c *laneCursors) mergeCursors(changed laneCursors) {
 	c.ReplayStart = changed.ReplayStart
 }
 
-func (s *laneState) applyRecord(payload []byte) error {
+func (s *checkpointState) applyLaneRecord(payload []byte) error {
 	var changed laneRecord
 	err := json.Unmarshal(payload[1:], &changed)
-	s.mergeCursors(changed.laneCursors)
-	s.addInherited(changed.Doubts)
-	s.UnexpectedDays.addAll(changed.UnexpectedDays)
+	s.Lanes.mergeCursors(changed.laneCursors)
+	s.Lanes.addInherited(changed.Doubts)
+	s.Lanes.UnexpectedDays.addAll(changed.UnexpectedDays)
+	s.Watched.Days.addAll(changed.WatchedDays)
 	return err
 }

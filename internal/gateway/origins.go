@@ -72,7 +72,6 @@ type dayOrigins struct {
 	// These are the results of scans up to Last, or nil.
 	unlinkedRefunds *[]unlinkedRefund
 	dateSchemes     dateSchemes
-	copyCount       *int
 }
 
 // getSpan returns the span of the transactions of origin, or nil if it has none of its own.
@@ -111,7 +110,7 @@ func (e *engine) noteOrigin(r *link.Record) {
 	day := e.getDay(r.Time)
 	noted := e.state.Origins[day]
 	noted.addRecord(r)
-	noted.unlinkedRefunds, noted.dateSchemes, noted.copyCount = nil, nil, nil
+	noted.unlinkedRefunds, noted.dateSchemes = nil, nil
 	// A start can bring a shorter window, and applies the records that follow the checkpoint again.
 	noted.WindowDays = max(noted.WindowDays, e.catalog.CorrectionWindowDays, e.state.WindowDays)
 	if !r.IsDerived() {
@@ -211,7 +210,7 @@ func (e *engine) checkOrigins() error {
 		}
 		noted.Imported.index, noted.Watched.index = nil, nil
 		e.state.Origins[day] = noted
-		if err := errors.Join(e.checkUnlinkedRefunds(day), e.checkWatchedCopies(day)); err != nil {
+		if err := e.checkUnlinkedRefunds(day); err != nil {
 			return err
 		}
 		if day >= e.getDay(e.builder.releasedThrough) {

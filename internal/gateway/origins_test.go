@@ -2,12 +2,10 @@ package gateway
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -137,6 +135,9 @@ func newStoreWithOrigin(t *testing.T, origin originSet) *testStore {
 		s.sendFrom(origin, newSales(fmt.Sprint("other-", offset), 20, time.Duration(offset)*oneDay+time.Hour)...)
 	}
 	s.tradeOnDay(4)
+	if origin == originWatcher {
+		s.closeWithRecordedCounts(1, 3)
+	}
 	return s
 }
 
@@ -185,66 +186,4 @@ func TestTillsVoidOfAWatchedSaleIsAGap(t *testing.T) {
 	if !s.hasGapOnDay(2) {
 		t.Error("day 2 is no gap, although the void can mean one of its watched sales")
 	}
-}
-
-func TestWatchedCopiesOfATillsSalesFlagTheirDayUntilTotalsAgree(t *testing.T) {
-	for _, copyCount := range []int{1, 20} {
-		s := newTestStore(t)
-		s.tradeOnDay(0)
-		s.advanceTo(oneDay + 2*time.Hour)
-		s.send(newReceipts(tillIDFormat)...)
-		s.sendFrom(originWatcher, newReceipts(derivedIDFormat)[:copyCount]...)
-		s.advanceTo(2*oneDay + 8*time.Hour)
-		s.requireFlaggedDays(1, 1)
-		s.closeWithCount(1, int64(20+copyCount))
-		s.requireFlaggedDays(1)
-	}
-}
-
-// newBusyStore has 1,000 anonymous sales of a till and 1,000 of a watcher on day 1. With five prices, many have the
-// second and amount of another. copyCount of the watcher's are also the till's, with copySuffix after their ids.
-func newBusyStore(t *testing.T, seed uint64, copyCount int, copySuffix string) *testStore {
-	s, random := newTestStore(t), rand.New(rand.NewPCG(seed, 0))
-	s.tradeOnDay(0)
-	s.advanceTo(oneDay + 9*time.Hour)
-	var sales []simulate.Transaction
-	for _, origin := range []originSet{originTill, originWatcher} {
-		sales = sales[:min(len(sales), copyCount)]
-		for index := range sales {
-			sales[index].ID += copySuffix
-		}
-		for len(sales) < 1000 {
-			instant := oneDay + time.Duration(random.IntN(8*3600))*time.Second
-			if origin == originWatcher && seed%2 == 0 {
-				instant = instant.Truncate(time.Minute)
-			}
-			sale := newSale(fmt.Sprint(origin, "-", len(sales)), instant, 100*(1+random.Int64N(5)))
-			sale.Shopper = ""
-			sales = append(sales, sale)
-		}
-		s.sendFrom(origin, sales...)
-	}
-	s.advanceTo(2*oneDay + 8*time.Hour)
-	return s
-}
-
-func TestBusyLanesOfTwoOriginsAreNoCopies(t *testing.T) {
-	for seed := range uint64(10) {
-		newBusyStore(t, seed, 0, "").requireFlaggedDays(1)
-	}
-}
-
-func TestManyWatchedCopiesInABusyStoreFlagTheirDay(t *testing.T) {
-	newBusyStore(t, 1, 30, "-9999").requireFlaggedDays(1, 1)
-}
-
-func TestFewWatchedCopiesInABusyStoreFlagTheirDay(t *testing.T) {
-	newBusyStore(t, 1, 2, "-copy").requireFlaggedDays(1, 1)
-}
-
-func TestFewWatchedCopiesUnderOtherNumbersFlagTheirDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the days \[\] are unverified, expected \[1\]`) {
-		return
-	}
-	newBusyStore(t, 1, 2, "-9999").requireFlaggedDays(1, 1)
 }

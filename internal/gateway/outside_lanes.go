@@ -30,8 +30,9 @@ func (e *engine) listOutsideDays() daySet {
 	return days
 }
 
-// markOutsideLanes adds the caveat to those of days that have lanes. The caller then calls refreshCaveats.
-func (e *engine) markOutsideLanes(days daySet) {
+// markOutsideLanes adds the caveat to those of days that have lanes. If it reports that one lacked it, the caller then
+// calls refreshCaveats.
+func (e *engine) markOutsideLanes(days daySet) (isChanged bool) {
 	var added daySet
 	for day := range days.subtract(e.listCaveatDays(wire.Caveat_OUTSIDE_LANES)).iterateDays {
 		if e.hasLanes(day) {
@@ -43,6 +44,7 @@ func (e *engine) markOutsideLanes(days daySet) {
 		e.state.Lanes.MarkVersion, e.needsCheckpoint = e.getNextVersion(), true
 		e.minVersion = e.getNextVersion()
 	}
+	return len(added) > 0
 }
 
 // newOutsideCaveat is conditional, since a query takes an unconditional caveat of any kind for hidden rows.

@@ -69,6 +69,7 @@ func (e *engine) encodeStateFacts() []byte {
 		lost[max(len(lost)-maxLoggedRangeCount, 0):], slices.Clone(e.state.UnverifiedDays),
 		limitCurrencyDays(e.state.CurrencyDays),
 	}
+	facts.UnverifiedDays.addAll(e.listWatchedFlags())
 	if len(facts.LostRanges)+len(facts.UnverifiedDays)+len(facts.CurrencyDays) == 0 {
 		return nil
 	}

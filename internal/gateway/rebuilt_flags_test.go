@@ -65,7 +65,11 @@ func TestRebuildKeepsTheFlagOfAnUnlinkedRefundsSale(t *testing.T) {
 
 func TestRebuildKeepsTheFlagOfWatchedCopies(t *testing.T) {
 	runRebuilds(t, func(t *testing.T, rebuild func(*testStore)) {
-		s := newBusyStore(t, 1, 30, "-9999")
+		s := newTestStore(t)
+		s.tradeOnDay(0)
+		s.advanceTo(oneDay + 2*time.Hour)
+		s.send(newReceipts(tillIDFormat)...)
+		s.sendFrom(originWatcher, newReceipts(derivedIDFormat)[:1]...)
 		s.setCorrectionWindow(2)
 		for offset := 3; offset < 8; offset++ {
 			s.tradeOnDay(offset)

@@ -260,7 +260,7 @@ func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 	case position < e.state.Log.End:
 		return nil
 	case kind == link.KindLaneCursor:
-		return e.state.Lanes.applyRecord(payload)
+		return e.state.applyLaneRecord(payload)
 	}
 	return e.applyProgress(payload)
 }

@@ -22,6 +22,8 @@ const (
 	CodeStoreClosed = "store_closed"
 	// CodeNoLane marks a transaction of a batch that was refused because it had no lane.
 	CodeNoLane = "no_lane"
+	// CodeVerifiedDay marks a watched receipt that is new to a day whose control totals agree without it.
+	CodeVerifiedDay = "verified_day"
 	// CodeReported marks a receipt that a client could not turn into a transaction.
 	CodeReported = "reported"
 )
@@ -39,8 +41,8 @@ type Rejection struct {
 	hidesNoAmount bool
 	// hasDerivedID is that of the line.
 	hasDerivedID bool
-	// isMisdated marks a time outside the correction window.
-	isMisdated bool
+	// isMisdated marks a time outside the correction window, and isDateCertain one that leaves no other day in doubt.
+	isMisdated, isDateCertain bool
 	// originalDay is the day of the transaction that a rejected void may mean, or 0.
 	originalDay cell.Day
 	// voidedID names the transaction to which the void of a conflict was applied. originalDay is then that void's day.
@@ -119,7 +121,7 @@ func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arriva
 		entry.Day, entry.OtherDay = today, e.getDay(clock.getLatest().Unix())
 	case line.Time.Sub(clock.now) > maxFutureTime: // Either the till's clock or the gateway's is wrong.
 		entry.Day, entry.OtherDay = today, e.getDay(line.Time.Unix())
-	case arrived.mayBeOfAnyAge():
+	case arrived.mayBeOfAnyAge() || rejected.isDateCertain:
 		entry.Day = e.getDay(line.Time.Unix())
 	default:
 		entry.Day, entry.OtherDay = e.getDay(line.Time.Unix()), today

@@ -152,6 +152,7 @@ func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 	}
 	e.needsCheckpoint = e.needsCheckpoint || len(released.Cells) > 0 || options.ClosesEarly() || released.HasReducedSales
 	e.addReleasedCaveats(&released)
+	e.noteReleasedLinks(released.Cells)
 	e.lacksShopperIDs = e.buffer.LacksShopperIDs()
 	e.spillIDs()
 	return released.ReleasedThrough, e.ingestError

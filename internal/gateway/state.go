@@ -1,16 +1,12 @@
 package gateway
 
 import (
-	"errors"
-	"maps"
-
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/txlog"
 )
 
-const stateVersion = 9
+const stateVersion = 10
 
 // checkpointState is the part of a checkpoint that the transactions after it bring up to date.
 type checkpointState struct {
@@ -77,102 +73,4 @@ type versionDigest struct {
 	First  uint64 `json:"first"`
 	Last   uint64 `json:"last"` // For the newest entry, the current version counts instead.
 	Digest uint64 `json:"digest"`
-}
-
-// upgradeState adds what a checkpoint of an earlier version lacks. The caller then applies the log and saves a
-// checkpoint.
-func (e *engine) upgradeState() error {
-	if e.state.Version <= 3 {
-		e.addUnreportedCaveats(cell.MaxDay)
-		if err := e.upgradeToVersion4(); err != nil {
-			return err
-		}
-	} else if e.state.Version <= 6 {
-		e.addUnreportedCaveats(e.findLastUnreportedDay())
-	}
-	if e.state.Version <= 6 {
-		if err := e.upgradeTransactionCounts(); err != nil {
-			return err
-		}
-	}
-	if e.state.Version <= 7 {
-		e.upgradeRecovery()
-	} else {
-		e.markDroppedQuarantine()
-	}
-	e.noteUnmarkedRejections()
-	e.noteUnmarkedTime()
-	e.upgradeUnmatchedRefunds()
-	e.state.Version, e.needsCheckpoint = stateVersion, true
-	return errors.Join(e.upgradeVerdicts(), e.upgradeOrigins())
-}
-
-// upgradeTransactionCounts adds the counts that the daily totals before version 7 lack.
-func (e *engine) upgradeTransactionCounts() error {
-	retained := dailyTotals{}
-	err := e.scanRecords(e.state.Log, func(r *link.Record) error {
-		e.addToTotals(retained, r)
-		return nil
-	})
-	for day, totals := range e.state.Deleted {
-		totals.LacksCount = totals.IDSum != 0
-		e.state.Deleted[day] = totals
-	}
-	for day, totals := range e.state.Received {
-		totals.TransactionCount, totals.LacksCount = retained[day].TransactionCount, e.state.Deleted[day].LacksCount
-		e.state.Received[day] = totals
-	}
-	return err
-}
-
-func (e *engine) upgradeToVersion4() error {
-	upgradeTotals := e.upgradeLaterVoids
-	if e.state.Version == 0 {
-		upgradeTotals = e.upgradeVersion1
-	}
-	if err := upgradeTotals(); err != nil {
-		return err
-	}
-	if e.state.Version <= 2 {
-		return e.upgradeVersion2()
-	}
-	return nil
-}
-
-// upgradeLaterVoids adds the sums that the daily totals of versions 2 and 3 lack.
-func (e *engine) upgradeLaterVoids() error {
-	return e.scanRecords(e.state.Log, func(r *link.Record) error {
-		e.addLaterVoid(e.state.Received, r)
-		return nil
-	})
-}
-
-func (e *engine) upgradeVersion2() error {
-	err := e.scanRecords(e.state.Log, func(r *link.Record) error {
-		e.countActivity(r)
-		return nil
-	})
-	return errors.Join(err, e.adoptCoverage(e.summary))
-}
-
-func (e *engine) upgradeVersion1() error {
-	if e.previousShopperKey == nil && e.log.GetEnd() > 0 && !e.state.IsRebuilding {
-		return errors.New("the data directory has shopper hashes under the bundle's shopper.key, and the bundle lacks " +
-			"that file; put it back for one start, or start once with --rebuild to count those shoppers as anonymous")
-	}
-	e.state.PreviousShopperKey = e.previousShopperKey
-	e.shoppers = newShopperHasher(e.state.ShopperKey, e.previousShopperKey)
-	e.shoppers.countsAnyHash = e.previousShopperKey != nil
-	for index := range e.rejected.Entries {
-		if entry := &e.rejected.Entries[index]; entry.Code == CodeFutureTime {
-			entry.OtherDay, e.rejected.needsSnapshot = e.getDay(entry.Transaction.Time.Unix()), true
-		}
-	}
-	e.flushRejections()
-	maps.Copy(e.state.Received, e.state.Deleted)
-	return e.scanRecords(e.state.Log, func(r *link.Record) error {
-		e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.Time)
-		e.addToTotals(e.state.Received, r)
-		return nil
-	})
 }

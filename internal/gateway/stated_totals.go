@@ -11,7 +11,8 @@ import (
 // fillFrom returns c with the fields of other that it lacks.
 func (c ControlTotals) fillFrom(other ControlTotals) ControlTotals {
 	return ControlTotals{cmp.Or(c.SalesCents, other.SalesCents), cmp.Or(c.RefundCents, other.RefundCents),
-		cmp.Or(c.Footfall, other.Footfall), cmp.Or(c.TransactionCount, other.TransactionCount)}
+		cmp.Or(c.Footfall, other.Footfall), cmp.Or(c.TransactionCount, other.TransactionCount),
+		cmp.Or(c.Units, other.Units)}
 }
 
 // omitFields returns c without the fields that other has.
@@ -23,7 +24,7 @@ func (c ControlTotals) omitFields(other ControlTotals) ControlTotals {
 		return own
 	}
 	return ControlTotals{omit(c.SalesCents, other.SalesCents), omit(c.RefundCents, other.RefundCents),
-		omit(c.Footfall, other.Footfall), omit(c.TransactionCount, other.TransactionCount)}
+		omit(c.Footfall, other.Footfall), omit(c.TransactionCount, other.TransactionCount), omit(c.Units, other.Units)}
 }
 
 // mergeTotals returns the totals of day after sent, and which of them are asserted. Asserted totals only add to stated

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +29,8 @@ type Status struct {
 	Gaps              []Gap           `json:"gaps"`
 	// Unverified holds the days that are not exact for lack of control totals.
 	Unverified []cell.DayRange `json:"unverified"`
+	// MissingTotals holds those of them that watched files feed.
+	MissingTotals []cell.DayRange `json:"missing_totals,omitempty"`
 	// Unverifiable holds those of them that no control totals make exact.
 	Unverifiable  []Gap `json:"unverifiable,omitempty"`
 	RejectedCount int   `json:"rejected_count"`
@@ -100,6 +103,7 @@ func (g *Gateway) GetStatus() Status {
 		for _, days := range e.state.listUnlinkedDays() {
 			status.Unverifiable = append(status.Unverifiable, Gap{days, "unlinked_refund"})
 		}
+		status.MissingTotals = slices.Clone(e.state.Watched.UnverifiedDays)
 		if e.lacksShopperIDs {
 			status.Warnings = append(status.Warnings, "sales are withheld because too few baskets have a shopper id; "+
 				"send ids, or set privacy.anonymous_baskets to distinct")

@@ -50,11 +50,17 @@ type dayTotals struct {
 type voidTotals struct {
 	Cents int64 `json:"cents"`
 	Count int64 `json:"count"`
+	Units int64 `json:"units,omitempty"`
+}
+
+func newVoidTotals(sum basket.Amount, count int64) voidTotals {
+	return voidTotals{Cents: sum.Cents, Count: count, Units: sum.Units}
 }
 
 func (t *voidTotals) add(other voidTotals) {
 	t.Cents += other.Cents
 	t.Count += other.Count
+	t.Units += other.Units
 }
 
 // A day report can fall between any two voids, so dayTotals.LaterVoids has an entry for each second with one. From
@@ -87,7 +93,7 @@ func mergeLaterVoids(list, added []laterVoids) []laterVoids {
 	return merged
 }
 
-func (t voidTotals) negate() voidTotals { return voidTotals{-t.Cents, -t.Count} }
+func (t voidTotals) negate() voidTotals { return voidTotals{-t.Cents, -t.Count, -t.Units} }
 
 // tillTotals is a day's totals as a till may report them.
 type tillTotals struct {
@@ -98,7 +104,7 @@ type tillTotals struct {
 // listReports returns the day's totals as the gateway booked them, and as a report has them that was printed before all
 // the later voids, or after each.
 func (t dayTotals) listReports() []tillTotals {
-	booked := tillTotals{voidTotals{t.Sales[cell.SalesCents], t.Sales[cell.Footfall]}, t.Paid.Cents}
+	booked := tillTotals{newVoidTotals(basket.GetSales(t.Sales), t.Sales[cell.Footfall]), t.Paid.Cents}
 	report := booked
 	report.sales.add(t.LaterCancellations)
 	for _, voids := range t.LaterVoids {
@@ -173,14 +179,14 @@ func (s *session) addToTotals(totals dailyTotals, r *link.Record) {
 	case link.KindSale:
 		added.Sales, added.FirstSale = r.GetEffect(), r.Time
 		if r.IsUndo {
-			added.Cancellations = voidTotals{-sum.Cents, -1}
+			added.Cancellations = newVoidTotals(sum, 1).negate()
 		}
 		if r.IsUndo && r.SaleDay != 0 && r.SaleDay != day {
 			added.LaterCancellations = added.Cancellations
 			totals.add(r.SaleDay, dayTotals{CancelledEarlierCents: -sum.Cents})
 		}
 	case link.KindCancellation:
-		day, added.Sales, added.Cancellations = r.SaleDay, r.GetEffect(), voidTotals{sum.Cents, 1}
+		day, added.Sales, added.Cancellations = r.SaleDay, r.GetEffect(), newVoidTotals(sum, 1)
 		if voidDay := s.getDay(r.Time); voidDay != day {
 			added.LaterCancellations = added.Cancellations
 			totals.add(voidDay, dayTotals{CancelledEarlierCents: sum.Cents})
@@ -202,7 +208,7 @@ func (s *session) addToTotals(totals dailyTotals, r *link.Record) {
 			added.UnlinkedVoids = sum
 		}
 		if r.Kind == link.KindVoid && r.SaleDay == r.Day {
-			added.RefundedVoids = voidTotals{sum.Cents, 1}
+			added.RefundedVoids = newVoidTotals(sum, 1)
 		} else if r.Kind == link.KindVoid {
 			added.RefundedEarlierCents = sum.Cents
 		}
@@ -229,13 +235,13 @@ func (s *session) addLaterVoid(totals dailyTotals, r *link.Record) {
 		day, voids.RefundCents = r.Day, -r.SumLines().Cents
 	case r.Kind == link.KindSale && r.SaleDay != 0: // It undoes a cancellation, of which it has only the day.
 		voidDayStart, _ := s.store.Calendar.GetDayBounds(r.SaleDay)
-		day, voids = r.Day, laterVoids{Time: voidDayStart.Unix(), Sales: voidTotals{-r.SumLines().Cents, -1}}
+		day, voids = r.Day, laterVoids{Time: voidDayStart.Unix(), Sales: newVoidTotals(r.SumLines(), 1).negate()}
 	case r.Kind == link.KindReturn || r.SaleSequence == 0:
 		return
 	case r.IsUndo:
-		voids.Sales = voidTotals{r.SumLines().Cents, -1}
+		voids.Sales = newVoidTotals(r.SumLines(), -1)
 	default:
-		voids.Sales = voidTotals{r.SumLines().Cents, 1}
+		voids.Sales = newVoidTotals(r.SumLines(), 1)
 	}
 	voidDay := s.getDay(voids.Time)
 	if voidDay == day {

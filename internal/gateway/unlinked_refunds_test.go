@@ -98,6 +98,9 @@ func TestResentOriginalsEndTheFlagsOfUnlinkedRefunds(t *testing.T) {
 				}
 			}
 			s.requireNetByDay(reference.sumNetByDay())
+			if refundOrigin == originWatcher {
+				s.closeWithRecordedCounts(4, 4)
+			}
 			s.requireFlaggedDays(4)
 			s.config.Rebuild = true
 			s.restart(s.disk.CopyAfterPowerLoss(nil))

@@ -82,6 +82,12 @@ type numberRange struct {
 	Last  uint64 `json:"last"`
 }
 
+// getLastNumber returns the last digits of id without leading zeros.
+func getLastNumber(id string) string {
+	prefix := id[:strings.LastIndexAny(id, decimalDigits)+1]
+	return strings.TrimLeft(prefix[len(strings.TrimRight(prefix, decimalDigits)):], "0")
+}
+
 // parseIDNumber returns the number in the id of a transaction of day, with maskedDate for its date, which is at most
 // one day away. It fails for a number of over 63 bits.
 func parseIDNumber(id string, day cell.Day) (_ numberRange, isValid bool) {

@@ -51,7 +51,7 @@ func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	}
 	days = slices.Clone(days)
 	days.addAll(slices.Concat(e.state.Lanes.AnnouncedDays,
-		e.listRevisedDays(), e.state.listUnlinkedDays(), e.state.DoubledDays.subtract(e.state.VerifiedDays)))
+		e.listRevisedDays(), e.state.listUnlinkedDays(), e.listWatchedFlags()))
 	if len(days) == 0 {
 		return nil
 	}

@@ -28,8 +28,8 @@ type arrival struct {
 	lacksLane bool
 	// mayReuseID is the RejectedEntry.MayReuseID of a line that is submitted again.
 	mayReuseID bool
-	// isResubmitted is set if an operator resubmits the line.
-	isResubmitted bool
+	// isResubmitted is set if an operator resubmits the line, and isRetry if the gateway does.
+	isResubmitted, isRetry bool
 	// isClockUnchecked is set while no aggregator or operator has given this process a time.
 	isClockUnchecked bool
 	// confirmationLimit has, for each clock, the latest time at which a line can have been confirmed.
@@ -63,6 +63,7 @@ func (e *engine) newArrival(member *batch, reading clockReading) *arrival {
 		windowEnd: reading.getEarliest(), windowDays: e.catalog.CorrectionWindowDays,
 		lacksLane:         member.laneRefusal != nil,
 		isResubmitted:     member.isResubmission && !member.isRetry,
+		isRetry:           member.isRetry,
 		confirmationLimit: e.clock.getConfirmationLimit(reading),
 		isClockUnchecked:  e.clock.reader != nil && !e.clock.isRestartMeasured && e.clock.central.IsZero(),
 	}

@@ -143,11 +143,8 @@ func TestReceiptFromTwoSourcesCountsOnceOrIsFlagged(t *testing.T) {
 					expected[r.original.time.Format(time.DateOnly)] -= r.cents
 				}
 			}
-			hasImport := first.name == "import" || second.name == "import"
 			for _, date := range []string{"2027-01-04", "2027-01-05"} {
-				if hasImport { // Without totals, each imported day is flagged.
-					totals[date]["transaction_count"] = 30
-				}
+				totals[date]["transaction_count"] = 30 // Without totals, each imported or watched day is flagged.
 				s.closeDay(date, totals[date])
 			}
 			netCents := s.getNetCents()

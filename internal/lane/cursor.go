@@ -39,6 +39,8 @@ type Cursor struct {
 	IsSignedOff bool `json:"is_signed_off,omitempty"`
 	// CopyCount is that of the last batch.
 	CopyCount int `json:"copies,omitempty"`
+	// HasFileSource is that of the last batch.
+	HasFileSource bool `json:"has_file_source,omitempty"`
 	// SecretHash is the SHA-256 of the last batch's Header.Secret, or empty.
 	SecretHash string `json:"secret_hash,omitempty"`
 }
@@ -80,6 +82,7 @@ func (c Cursor) BuildReply(header Header) Reply {
 func (c Cursor) Advance(header Header, lineCount int, now time.Time) Cursor {
 	c.Position, c.CopyCount = Position{header.Outbox, header.First + uint64(lineCount)}, header.CopyCount
 	c.SecretHash, c.Pending, c.BatchTime = hashSecret(header.Secret), header.Pending, now.UnixMilli()
+	c.HasFileSource = header.HasFileSource
 	// The lane may have been running since any time after its sign-off, so only a new claim covers that time.
 	if header.Version >= Version {
 		c = c.EndSignOff(c.ClaimTime)

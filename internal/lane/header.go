@@ -16,6 +16,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 	MaxDoubtsBytes = 2048
 	// ClockTolerance is the largest difference between two clocks that still counts as agreement.
 	ClockTolerance = 10 * time.Minute
+
+	fileSource = "files"
 )
 
 // ClockKind says what Reply.Time is worth. It is empty if the gateway cannot confirm its own clock.
@@ -42,7 +46,7 @@ const (
 // Parameters lists the query parameters of a Header.
 var Parameters = []string{
 	"lane", "outbox", "previous_outbox", "first", "restart", "since", "through", "except", "copies",
-	"protocol", "secret", "sign_off", "losses", "pending", "confirmed", "doubts",
+	"protocol", "secret", "sign_off", "losses", "pending", "confirmed", "doubts", "source",
 }
 
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
@@ -86,6 +90,8 @@ type Header struct {
 	Confirmations []Confirmation
 	// Doubts is the last Reply.Doubts that the outbox has saved.
 	Doubts string
+	// HasFileSource is set if the lane's lines come from watched files, which never show that a day is whole.
+	HasFileSource bool
 }
 
 // Position is the next line that a gateway expects of a lane. Outbox is empty if it accepts only a restart.
@@ -115,6 +121,8 @@ type Reply struct {
 	DuplicateLines []int `json:"duplicate_lines,omitempty"`
 	// Doubts is what the gateway wants a successor to get from the outbox, which does not interpret it.
 	Doubts string `json:"doubts,omitempty"`
+	// AwaitedTotals are the ended days of watched files for which the gateway has no control totals.
+	AwaitedTotals []cell.DayRange `json:"awaited_totals,omitempty"`
 }
 
 // IsHandshake reports whether h only asks for the cursor.
@@ -159,6 +167,7 @@ func (h Header) Encode() url.Values {
 	setIf(len(h.Pending) > 0, "pending", encodeSpans(h.Pending))
 	setIf(h.CopyCount != 0, "copies", strconv.Itoa(h.CopyCount))
 	setIf(h.Doubts != "", "doubts", h.Doubts)
+	setIf(h.HasFileSource, "source", fileSource)
 	runs, _ := appendRuns(nil, h.Confirmations, math.MaxInt)
 	setIf(len(runs) > 0, "confirmed", string(runs))
 	return query
@@ -194,7 +203,7 @@ func ParseHeader(query url.Values) (h Header, err error) {
 
 // parseOptions reads the optional parameters of a batch.
 func parseOptions(query url.Values, h *Header) error {
-	var errs [10]error
+	var errs [11]error
 	h.Version, errs[0] = parseOneOrTwo(query, "protocol")
 	h.CopyCount, errs[1] = parseOneOrTwo(query, "copies")
 	h.IsRestart, errs[2] = parseFlag(query, "restart")
@@ -211,6 +220,10 @@ func parseOptions(query url.Values, h *Header) error {
 	h.Doubts = query.Get("doubts")
 	if len(h.Doubts) > MaxDoubtsBytes {
 		errs[9] = fmt.Errorf("doubts has %d bytes; the limit is %d", len(h.Doubts), MaxDoubtsBytes)
+	}
+	h.HasFileSource = query.Has("source")
+	if h.HasFileSource && query.Get("source") != fileSource {
+		errs[10] = fmt.Errorf("source is %.80q; expected %s", query.Get("source"), fileSource)
 	}
 	return cmp.Or(errs[:]...)
 }

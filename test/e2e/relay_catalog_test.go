@@ -47,9 +47,14 @@ func TestWatchedFileNamesACategoryThatTheBundleLacks(t *testing.T) {
 			s.dayStart.Add(10*time.Hour).AddDate(0, 0, number/100).Format(time.RFC3339), 7100+37*number)
 	}
 	s.requireSuccess(os.WriteFile(path, []byte(content), 0o600))
-	s.requireClosedDays(1, 100, "")
 	analyst, date := client.NewAnalyst(s.ListHTTPAddresses(), s.AnalystToken), s.dayStart.Format(time.DateOnly)
 	defer analyst.Close()
+	_, err = s.pair.SetClock(s.ctx, s.dayStart.Add(25*time.Hour))
+	s.requireSuccess(err, localcluster.WaitUntil(s.ctx, func() error {
+		_, err := active.Gateway.Client.CloseDay(s.ctx, date, &client.ControlTotals{SalesCents: 10000, Footfall: 100})
+		return err
+	}))
+	s.requireClosedDays(1, 100, "")
 	result, err := analyst.Query(s.ctx,
 		&client.Query{From: date, To: date, Filter: client.Filter{Category: []string{"c-new"}}})
 	s.requireSuccess(err)

@@ -38,6 +38,7 @@ paths:
         - {name: pending, in: query, schema: {type: string}, description: Spans that earlier claims no longer cover.}
         - {name: confirmed, in: query, schema: {type: string}, description: When and where each line was confirmed.}
         - {name: doubts, in: query, schema: {type: string}, description: The last doubts that the outbox has saved.}
+        - {name: source, in: query, schema: {type: string, enum: [files]}, description: The lane's lines come from watched files.}
       requestBody:
         required: true
         content:
@@ -251,6 +252,10 @@ paths:
                   unverified:
                     type: array
                     description: The days that are not exact for lack of control totals.
+                    items: {type: object, properties: {from: {type: string, format: date}, to: {type: string, format: date}}}
+                  missing_totals:
+                    type: array
+                    description: The unverified days that watched files feed. Only agreeing control totals make them exact.
                     items: {type: object, properties: {from: {type: string, format: date}, to: {type: string, format: date}}}
                   unverifiable:
                     type: array
@@ -521,6 +526,10 @@ components:
               last_batch_time: {type: string, format: date-time, description: Only for a caller with the secret of the cursor.}
               last_claim_time: {type: string, format: date-time, description: Rounded up to an hour.}
               doubts: {type: string, description: "Save it, and send it with each later batch."}
+              awaited_totals:
+                type: array
+                description: The ended days of watched files for which the gateway has no control totals.
+                items: {type: object, properties: {from: {type: string, format: date}, to: {type: string, format: date}}}
               rejected:
                 type: array
                 items:
@@ -555,18 +564,19 @@ components:
         refund_cents: {type: integer, description: Refunds paid on the day.}
         footfall: {type: integer}
         transaction_count: {type: integer, description: "The sales, returns and voids that are dated on the day."}
+        units: {type: integer, description: "The units of the sales, before returns."}
     DayClose:
       type: object
       required: [version, control_total_mismatch]
       properties:
         version: {type: integer}
         control_total_mismatch: {type: boolean, description: The day is a gap until the totals agree.}
-        differing_fields: {type: array, items: {type: string, enum: [footfall, refund_cents, sales_cents, transaction_count]}}
+        differing_fields: {type: array, items: {type: string, enum: [footfall, refund_cents, sales_cents, transaction_count, units]}}
         differences:
           type: object
           description: By differing field, the control total minus the recorded one. Local callers only.
           additionalProperties: {type: integer}
-    RejectionCode: {type: string, enum: [invalid, conflict, too_old, future_time, store_closed, no_lane, reported]}
+    RejectionCode: {type: string, enum: [invalid, conflict, too_old, future_time, store_closed, no_lane, verified_day, reported]}
     Transaction:
       type: object
       description: One line of the request. Unknown fields are ignored.

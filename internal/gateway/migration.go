@@ -1,0 +1,148 @@
+package gateway
+
+// Each migration adds what a checkpoint of earlier state versions lacks. They run once, before the log is applied, and
+// are saved in one checkpoint. No migration ends a flag.
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
+)
+
+// migration applies to the state versions from first to last. Version 1 wrote 0.
+type migration struct {
+	first, last int
+	apply       func(*engine) error
+}
+
+// listMigrations returns the migrations in the order in which they run.
+func listMigrations() []migration {
+	infallible := func(apply func(*engine)) func(*engine) error {
+		return func(e *engine) error {
+			apply(e)
+			return nil
+		}
+	}
+	return []migration{
+		{0, 3, infallible(func(e *engine) { e.addUnreportedCaveats(cell.MaxDay) })},
+		{4, 6, infallible(func(e *engine) { e.addUnreportedCaveats(e.findLastUnreportedDay()) })},
+		{0, 0, (*engine).upgradeVersion1},
+		{1, 3, (*engine).upgradeLaterVoids},
+		{0, 2, (*engine).upgradeVersion2},
+		{0, 6, (*engine).upgradeTransactionCounts},
+		{0, 7, infallible((*engine).upgradeRecovery)},
+		{8, 8, infallible((*engine).markDroppedQuarantine)},
+		{0, 8, infallible((*engine).noteUnmarkedRejections)},
+		{0, 8, infallible((*engine).noteUnmarkedTime)},
+		{0, 8, infallible((*engine).upgradeUnmatchedRefunds)},
+		{0, 8, (*engine).upgradeVerdicts},
+		{0, 8, (*engine).upgradeOrigins},
+		{0, 9, (*engine).upgradeVoidUnits},
+		{0, 9, infallible((*engine).upgradeWatchedDays)},
+	}
+}
+
+// upgradeState brings the state to stateVersion. The caller then applies the log and saves a checkpoint.
+func (e *engine) upgradeState() error {
+	for _, step := range listMigrations() {
+		if e.state.Version < step.first || e.state.Version > step.last {
+			continue
+		}
+		if err := step.apply(e); err != nil {
+			return err
+		}
+	}
+	e.state.Version, e.needsCheckpoint = stateVersion, true
+	return nil
+}
+
+// upgradeWatchedDays requires control totals for the watched days that are not exact for good.
+func (e *engine) upgradeWatchedDays() {
+	inexactDays := e.builder.listUnreleasedDays()
+	inexactDays.addAll(slices.Concat(append(e.builder.gaps[:], listFlaggedDays(e.summary))...))
+	for day, noted := range e.state.Origins {
+		if noted.Origins&originWatcher != 0 && (day >= e.getDay(e.builder.releasedThrough) || inexactDays.contains(day)) {
+			e.state.Watched.Days.add(day, day)
+		}
+	}
+	e.state.Watched.Days.addAll(e.state.DoubledDays)
+	e.state.Watched.UnverifiedDays, e.state.DoubledDays = e.state.DoubledDays.subtract(e.state.VerifiedDays), nil
+}
+
+// upgradeVoidUnits adds the units of the voids to the daily totals, as far as the log has them.
+func (e *engine) upgradeVoidUnits() error {
+	retained := dailyTotals{}
+	err := e.scanRecords(e.state.Log, func(r *link.Record) error {
+		e.addToTotals(retained, r)
+		return nil
+	})
+	for day, totals := range e.state.Received {
+		logged := retained[day]
+		totals.Cancellations.Units, totals.RefundedVoids.Units = logged.Cancellations.Units, logged.RefundedVoids.Units
+		totals.LaterCancellations.Units = logged.LaterCancellations.Units
+		if _, isDeleted := e.state.Deleted[day]; !isDeleted && len(logged.LaterVoids) == len(totals.LaterVoids) {
+			totals.LaterVoids = logged.LaterVoids
+		}
+		e.state.Received[day] = totals
+	}
+	return err
+}
+
+// upgradeTransactionCounts adds the counts that the daily totals before version 7 lack.
+func (e *engine) upgradeTransactionCounts() error {
+	retained := dailyTotals{}
+	err := e.scanRecords(e.state.Log, func(r *link.Record) error {
+		e.addToTotals(retained, r)
+		return nil
+	})
+	for day, totals := range e.state.Deleted {
+		totals.LacksCount = totals.IDSum != 0
+		e.state.Deleted[day] = totals
+	}
+	for day, totals := range e.state.Received {
+		totals.TransactionCount, totals.LacksCount = retained[day].TransactionCount, e.state.Deleted[day].LacksCount
+		e.state.Received[day] = totals
+	}
+	return err
+}
+
+// upgradeLaterVoids adds the sums that the daily totals of versions 2 and 3 lack.
+func (e *engine) upgradeLaterVoids() error {
+	return e.scanRecords(e.state.Log, func(r *link.Record) error {
+		e.addLaterVoid(e.state.Received, r)
+		return nil
+	})
+}
+
+func (e *engine) upgradeVersion2() error {
+	err := e.scanRecords(e.state.Log, func(r *link.Record) error {
+		e.countActivity(r)
+		return nil
+	})
+	return errors.Join(err, e.adoptCoverage(e.summary))
+}
+
+func (e *engine) upgradeVersion1() error {
+	if e.previousShopperKey == nil && e.log.GetEnd() > 0 && !e.state.IsRebuilding {
+		return errors.New("the data directory has shopper hashes under the bundle's shopper.key, and the bundle lacks " +
+			"that file; put it back for one start, or start once with --rebuild to count those shoppers as anonymous")
+	}
+	e.state.PreviousShopperKey = e.previousShopperKey
+	e.shoppers = newShopperHasher(e.state.ShopperKey, e.previousShopperKey)
+	e.shoppers.countsAnyHash = e.previousShopperKey != nil
+	for index := range e.rejected.Entries {
+		if entry := &e.rejected.Entries[index]; entry.Code == CodeFutureTime {
+			entry.OtherDay, e.rejected.needsSnapshot = e.getDay(entry.Transaction.Time.Unix()), true
+		}
+	}
+	e.flushRejections()
+	maps.Copy(e.state.Received, e.state.Deleted)
+	return e.scanRecords(e.state.Log, func(r *link.Record) error {
+		e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.Time)
+		e.addToTotals(e.state.Received, r)
+		return nil
+	})
+}
