@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
 
 	"github.com/storesum/storesum/internal/aggregator/register"
 	"github.com/storesum/storesum/internal/bundle"
@@ -24,9 +25,8 @@ import (
 // activeCatalog is a catalog and what the node derives from it. It is immutable, but for the cache updates.
 type activeCatalog struct {
 	catalog *chain.Catalog
-	// snapshot is nil until the chain is signed, and encodedUnsigned from then on.
-	snapshot        *signed.Snapshot
-	encodedUnsigned []byte
+	// snapshot is nil until the chain is signed.
+	snapshot *signed.Snapshot
 	// headerDigest is the prefix of the head's hash, and knownHeaders also has those of its ancestors.
 	headerDigest uint64
 	knownHeaders map[uint64]bool
@@ -52,10 +52,9 @@ type peerLink struct {
 	// old address until it restarts, and the quorum that acknowledges the change may need it.
 	address atomic.Pointer[string]
 	peerHealth
-	// mismatchHandledAt is the Unix time in milliseconds of the last reaction to the peer's having another catalog.
-	mismatchHandledAt atomic.Int64
-	// isSupported is false unless the peer's last message had at least wire.MinPeerVersion.
-	isSupported atomic.Bool
+	errorLog rate.Sometimes
+	// isOtherRelease means that the peer's last handshake offered only another release's protocol.
+	isOtherRelease atomic.Bool
 	// serials has those of the peer's certificates that a handshake has accepted. serialsMutex also covers the check.
 	serials      map[string]bool
 	serialsMutex sync.Mutex
@@ -107,7 +106,7 @@ func (n *Node) buildActiveCatalog(content register.Content) (*activeCatalog, err
 }
 
 func (n *Node) openPeerLink(peer chain.Aggregator) (link *peerLink, err error) {
-	link = &peerLink{id: peer.ID, serials: map[string]bool{}}
+	link = &peerLink{id: peer.ID, serials: map[string]bool{}, errorLog: rate.Sometimes{Interval: peerErrorInterval}}
 	link.address.Store(&peer.SyncAddress)
 	dial := n.config.Dial
 	if dial == nil {
@@ -126,6 +125,11 @@ func (n *Node) openPeerLink(peer chain.Aggregator) (link *peerLink, err error) {
 		}
 		identity, err := pki.ParseIdentity(state.PeerCertificates[0])
 		link.serials[identity.Serial] = true
+		link.isOtherRelease.Store(state.NegotiatedProtocol != transport.PeerProtocol)
+		if link.isOtherRelease.Load() {
+			err = fmt.Errorf("aggregator %s: %w", peer.ID, transport.ErrOtherRelease)
+			n.reportPeerError(peer.ID, err)
+		}
 		return err
 	}
 	link.Link, err = transport.NewLink(peer.SyncAddress, config, dialCurrentAddress,
@@ -136,10 +140,10 @@ func (n *Node) openPeerLink(peer chain.Aggregator) (link *peerLink, err error) {
 // computeQuorumDigest hashes only what defines the quorums, so that other edits leave them intact. It adds the
 // generation, because a merged fork is an ancestor whose codes may mean something else. For an unsigned catalog it
 // hashes everything, since no header tells two forks apart.
-func (v *activeCatalog) computeQuorumDigest() (err error) {
+func (v *activeCatalog) computeQuorumDigest() error {
 	if v.snapshot == nil {
-		v.encodedUnsigned, err = chain.EncodeCatalog(v.catalog)
-		v.digest = xxh3.Hash(v.encodedUnsigned)
+		encoded, err := chain.EncodeCatalog(v.catalog)
+		v.digest = xxh3.Hash(encoded)
 		return err
 	}
 	isLost := map[string]bool{}

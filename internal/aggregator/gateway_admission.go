@@ -14,7 +14,7 @@ import (
 )
 
 func checkHello(identity pki.Identity, hello *wire.GatewayMessage) error {
-	if err := wire.CheckVersion("the gateway", hello.GetSenderVersion(), wire.MinGatewayVersion); err != nil {
+	if err := hello.CheckGatewayVersion(); err != nil {
 		return status.Errorf(codes.FailedPrecondition, "store %s: %v, which keeps recording", identity.ID, err)
 	}
 	return nil

@@ -92,10 +92,7 @@ func (v *activeCatalog) getCommonUpdate(held signed.Hash) (commonUpdate, error) 
 // lacksCatalog reports whether the session has yet to send the gateway's part of active.
 func (s *gatewaySession) lacksCatalog(active *activeCatalog) bool {
 	hello, held, next := s.hello.Load(), *s.heldVersion.Load(), active.getGatewayVersion()
-	if active.snapshot == nil || !readsSignedCatalog(hello.GetSenderVersion()) {
-		return acceptsCatalog(hello) && held.revision < next.revision
-	}
-	return acceptsCatalog(hello) && held.header != next.header && held.revision <= next.revision
+	return active.snapshot != nil && acceptsCatalog(hello) && held.header != next.header && held.revision <= next.revision
 }
 
 // acceptsCatalog is false for a gateway that only asks for the time, whose hello offers to take no fragments.
@@ -104,15 +101,6 @@ func acceptsCatalog(hello *wire.GatewayMessage) bool { return len(hello.GetDownl
 // sendCatalog assumes that the gateway installs it. One that cannot ends the stream.
 func (s *gatewaySession) sendCatalog(active *activeCatalog) error {
 	held := s.heldVersion.Swap(new(active.getGatewayVersion())).header
-	if active.snapshot == nil || !readsSignedCatalog(s.hello.Load().GetSenderVersion()) {
-		release := s.node.config.Budget.AcquireIngestPermit()
-		encoded, err := active.encodeUnsignedCatalog(s.store)
-		release()
-		if err != nil {
-			return err
-		}
-		return s.sendResumably(wrapHelloResponse(&wire.HelloResponse{Catalog: encoded}))
-	}
 	common, err := active.getCommonUpdate(held)
 	if err != nil {
 		return err
@@ -134,16 +122,15 @@ func (s *gatewaySession) sendCatalog(active *activeCatalog) error {
 }
 
 // EncodeStoreCatalog implements fleet.Node.
-func (n *Node) EncodeStoreCatalog(store chain.StoreCode, protocolVersion uint32) (unsigned, update []byte, err error) {
+func (n *Node) EncodeStoreCatalog(store chain.StoreCode) ([]byte, error) {
 	active := n.active.Load()
+	if active.snapshot == nil {
+		return nil, errCatalogUnsigned
+	}
 	if err := active.checkEntry(store); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if active.snapshot != nil && readsSignedCatalog(protocolVersion) {
-		return nil, active.snapshot.ForStore(store).BuildUpdate(nil).Encode(), nil
-	}
-	unsigned, err = active.encodeUnsignedCatalog(store)
-	return unsigned, nil, err
+	return active.snapshot.ForStore(store).BuildUpdate(nil).Encode(), nil
 }
 
 // runBroadcasts announces each change of the gateways' catalog or of the placement, until ctx ends. A session sends

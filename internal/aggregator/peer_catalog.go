@@ -1,48 +1,36 @@
 package aggregator
 
 import (
-	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 const (
-	// mismatchIntervalMilliseconds limits how often a peer with another catalog is sent this one, or logged.
-	mismatchIntervalMilliseconds = 1000
+	peerErrorInterval = 10 * time.Second
 	// maxLiveCatalogBytes is the size of the largest catalog that is not sent as a resumable transfer.
 	maxLiveCatalogBytes = 12 << 10
 )
 
-// handlePeerMessage returns an error only if the sender's protocol version is unsupported.
-func (n *Node) handlePeerMessage(peerID string, message *wire.PeerMessage) error {
-	active, isSupported := n.active.Load(), message.ProtocolVersion >= wire.MinPeerVersion
-	if link := active.links[peerID]; link != nil {
-		link.isSupported.Store(isSupported)
-	}
-	if !isSupported {
-		return n.refusePeer(peerID)
-	}
+func (n *Node) handlePeerMessage(peerID string, message *wire.PeerMessage) {
 	if message.GetStatus().GetProbeId() != 0 {
 		n.register.HandleContact(peerID)
 	}
-	switch {
+	switch active := n.active.Load(); {
 	case message.GetRegister() != nil || message.GetRegisterReport() != nil:
 		n.register.HandleMessage(peerID, message)
-	case message.GetCatalog() != nil:
-		n.receiveUnsignedCatalog(peerID, message)
 	case active.snapshot == nil && message.CatalogDigest != active.digest && !active.lacksCatalogOf(message):
-		n.handleUnsignedMismatch(active, peerID, message.ChainRevision)
+		n.reportPeerError(peerID, fmt.Errorf("aggregator %s has another unsigned catalog, of revision %d; run storesum "+
+			"cluster apply or, if this node has that revision too, cluster recover", peerID, message.ChainRevision))
 	case message.GetRepair() != nil:
 		// These can be large, and are not limited by the sender's window, so they must not pile up in the queue.
 		n.updateCore(func() { n.deliverToCore(peerID, message) })
 	default:
 		n.queueUpdate(func() { n.deliverToCore(peerID, message) })
 	}
-	return nil
 }
 
 // deliverToCore runs under Node.mutex. It drops a message from a fork, whose codes may mean something else. An unknown
@@ -66,70 +54,28 @@ func (v *activeCatalog) lacksCatalogOf(message *wire.PeerMessage) bool {
 }
 
 func (n *Node) sendRegisterMessage(peerID string, message *wire.PeerMessage) {
-	active := n.active.Load()
-	if link := active.links[peerID]; link != nil && active.isSupportedPeer(link) {
-		active.sendCatalogMessage(link, message)
+	active, priority := n.active.Load(), wire.PriorityLive
+	link := active.links[peerID]
+	if link == nil {
+		return
 	}
-}
-
-func (v *activeCatalog) sendCatalogMessage(link *peerLink, message *wire.PeerMessage) {
-	priority := wire.PriorityLive
 	if proto.Size(message) > maxLiveCatalogBytes {
 		priority = wire.PriorityBacklog
 	}
-	message.ChainRevision, message.HeaderDigest = v.catalog.Revision, v.headerDigest
-	message.ProtocolVersion = wire.ProtocolVersion
+	message.ChainRevision, message.HeaderDigest = active.catalog.Revision, active.headerDigest
 	link.Send(priority, message)
 }
 
 // handleCatalogRequest ignores a request that precedes the first catalog. The peer repeats it.
 func (n *Node) handleCatalogRequest(peerID string) {
-	switch active := n.active.Load(); {
-	case active == nil:
-	case active.snapshot == nil:
-		active.sendUnsignedCatalog(peerID)
-	default:
+	if active := n.active.Load(); active != nil && active.snapshot != nil {
 		n.register.SendCatalog(peerID)
 	}
 }
 
-// The remaining functions spread an unsigned catalog. A chain from 0.4.0 or earlier has one until a later release edits
-// it.
-
-func (n *Node) receiveUnsignedCatalog(peerID string, message *wire.PeerMessage) {
-	// Every peer sends its copy. Decoding them all would delay the installation, and with it this node's quorums.
-	n.receiveMutex.Lock()
-	defer n.receiveMutex.Unlock()
-	if message.ChainRevision <= n.GetCatalog().Revision {
-		return
+// reportPeerError logs why the aggregator peerID is refused, at most once in peerErrorInterval.
+func (n *Node) reportPeerError(peerID string, err error) {
+	if active := n.active.Load(); active != nil && active.links[peerID] != nil {
+		active.links[peerID].errorLog.Do(func() { n.config.Logger.Error("refusing a peer", "error", err) })
 	}
-	catalog, err := chain.DecodeCatalog(message.GetCatalog())
-	if err == nil {
-		err = n.register.InstallUnsigned(context.Background(), catalog)
-	}
-	if err != nil && message.ChainRevision > n.GetCatalog().Revision {
-		n.config.Logger.Error("cannot install a peer's catalog",
-			"peer", peerID, "revision", message.ChainRevision, "error", err)
-	}
-}
-
-func (n *Node) handleUnsignedMismatch(active *activeCatalog, peerID string, peerRevision uint64) {
-	switch link := active.links[peerID]; {
-	case peerRevision < active.catalog.Revision:
-		active.sendUnsignedCatalog(peerID)
-	case link != nil && link.allowMismatchReaction():
-		n.config.Logger.Error("a peer has different content under the same catalog revision; run storesum cluster recover",
-			"peer", peerID, "revision", peerRevision)
-	}
-}
-
-func (v *activeCatalog) sendUnsignedCatalog(peerID string) {
-	if link := v.links[peerID]; link != nil && link.allowMismatchReaction() {
-		v.sendCatalogMessage(link, &wire.PeerMessage{Body: &wire.PeerMessage_Catalog{Catalog: v.encodedUnsigned}})
-	}
-}
-
-func (l *peerLink) allowMismatchReaction() bool {
-	last, now := l.mismatchHandledAt.Load(), time.Now().UnixMilli()
-	return (now < last || now-last >= mismatchIntervalMilliseconds) && l.mismatchHandledAt.CompareAndSwap(last, now)
 }

@@ -86,6 +86,8 @@ type PeerStatus struct {
 	IsResponsive bool   `json:"responsive"`
 	// IsTransferStalled means that the peer answers probes, but that this node's bulk data does not reach it.
 	IsTransferStalled bool `json:"transfer_stalled,omitempty"`
+	// IsOtherRelease means that this node refuses the peer, since their releases cannot run together.
+	IsOtherRelease bool `json:"other_release,omitempty"`
 }
 
 // ShardStatus describes a shard of which this node is a replica.
@@ -147,9 +149,11 @@ func (n *Node) buildCoreStatus() Status {
 	}
 	for _, aggregator := range catalog.Aggregators {
 		if aggregator.ID != n.GetID() {
-			isResponsive := n.core.IsPeerResponsive(aggregator.ID)
-			isStalled := isResponsive && n.active.Load().links[aggregator.ID].IsTransferStalled()
-			status.Peers = append(status.Peers, PeerStatus{aggregator.ID, isResponsive, isStalled})
+			isResponsive, link := n.core.IsPeerResponsive(aggregator.ID), n.active.Load().links[aggregator.ID]
+			status.Peers = append(status.Peers, PeerStatus{
+				ID: aggregator.ID, IsResponsive: isResponsive, IsTransferStalled: isResponsive && link.IsTransferStalled(),
+				IsOtherRelease: link.isOtherRelease.Load(),
+			})
 		}
 	}
 	for _, code := range n.core.ListForkedStores() {

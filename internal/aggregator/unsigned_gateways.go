@@ -1,7 +1,7 @@
 package aggregator
 
-// A gateway of protocol version 1, or of a chain that has no header yet, holds an unsigned catalog. Only its revision
-// and the digests of its products can be compared.
+// A gateway whose bundle or data directory is from 0.4.0 or earlier holds an unsigned catalog until it gets a signed
+// one. Only its revision and the digests of its products can be compared.
 
 import (
 	"fmt"
@@ -14,15 +14,9 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-func readsSignedCatalog(protocolVersion uint32) bool { return protocolVersion > 1 }
-
-// encodeUnsignedCatalog returns the store's catalog as protocol version 1 reads it.
-func (v *activeCatalog) encodeUnsignedCatalog(store chain.StoreCode) ([]byte, error) {
-	// The first ForStore saves a copy of all stores, and the second omits what a gateway's format 5 lacks.
-	catalog := v.catalog.ForStore(store).ProjectFormat5().ForStore(store)
-	catalog.Revision = v.getGatewayVersion().revision
-	return chain.EncodeCatalog(catalog)
-}
+// errCatalogUnsigned refuses a gateway that needs the catalog of a chain without a header. No node sends that catalog.
+var errCatalogUnsigned = status.Error(codes.FailedPrecondition,
+	"the chain's catalog is unsigned, so no aggregator can send it; run storesum cluster apply")
 
 // checkCatalogRevision refuses a gateway that has a newer catalog, unless a peer is about to send that one.
 //   - After the loss of every disk, a bundle's catalog can lack revocations, so the node takes no cells that a revoked
@@ -32,6 +26,9 @@ func (v *activeCatalog) encodeUnsignedCatalog(store chain.StoreCode) ([]byte, er
 //     take no edit of a lower revision.
 func (s *gatewaySession) checkCatalogRevision(active *activeCatalog) error {
 	catalog, revision, gatewayRevision := active.catalog, active.getGatewayVersion().revision, s.hello.Load().GetHello()
+	if gatewayRevision < revision && active.snapshot == nil {
+		return errCatalogUnsigned
+	}
 	if gatewayRevision <= revision {
 		return nil
 	}

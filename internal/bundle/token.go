@@ -30,7 +30,7 @@ const (
 
 // ErrAuthorityOutdated means that the chain's root permits no issuer, so that no aggregator can sign a certificate.
 var ErrAuthorityOutdated = errors.New("the chain's " + AuthorityFile + " predates enrolment and self-renewal; " +
-	"run storesum cluster upgrade-authority first (see docs/operators/upgrading-older.md)")
+	"run storesum cluster upgrade-authority first (see docs/operators/upgrading.md)")
 
 // CreateEnrolmentTokens returns a new token for each of storeIDs. An aggregator verifies it by the authority's
 // signature, so the catalog does not change.

@@ -44,7 +44,7 @@ func NewGatewayClient(address string, config *tls.Config, dial DialFunc) (*grpc.
 
 func newPeerClient(address string, config *tls.Config, dial DialFunc) (*grpc.ClientConn, error) {
 	config = config.Clone()
-	config.NextProtos = []string{peerProtocol} // gRPC adds its own.
+	config.NextProtos = []string{PeerProtocol} // gRPC adds its own.
 	return newClient(address, config, dial,
 		grpc.WithStaticStreamWindowSize(peerWindowBytes), grpc.WithStaticConnWindowSize(peerWindowBytes),
 		grpc.WithIdleTimeout(0),

@@ -89,10 +89,8 @@ func (q *transferQueue) isInTransit(repair *wire.Delta) bool {
 
 // hasCatalogOf reports whether message is a catalog that is already queued.
 func (q *transferQueue) hasCatalogOf(message *wire.PeerMessage) bool {
-	isCatalog := message.GetCatalog() != nil || message.GetRegister() != nil
-	return isCatalog && slices.ContainsFunc(q.messages, func(queued *transfer) bool {
-		return bytes.Equal(queued.message.GetCatalog(), message.GetCatalog()) &&
-			bytes.Equal(queued.message.GetRegister(), message.GetRegister())
+	return message.GetRegister() != nil && slices.ContainsFunc(q.messages, func(queued *transfer) bool {
+		return bytes.Equal(queued.message.GetRegister(), message.GetRegister())
 	})
 }
 

@@ -206,7 +206,7 @@ func (x *RepairReport) GetExclusions() []*Exclusion {
 type Payload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	// Those of the sender of a sub-query, as in PeerMessage. A sub-query without chain_revision is refused.
+	// Those of the sender of a sub-query, as in PeerMessage.
 	ChainRevision uint64 `protobuf:"varint,2,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
 	HeaderDigest  uint64 `protobuf:"fixed64,3,opt,name=header_digest,json=headerDigest,proto3" json:"header_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -279,16 +279,13 @@ type PeerMessage struct {
 	//	*PeerMessage_Status
 	//	*PeerMessage_Fetch
 	//	*PeerMessage_Repair
-	//	*PeerMessage_Catalog
 	//	*PeerMessage_Register
 	//	*PeerMessage_RegisterReport
 	Body isPeerMessage_Body `protobuf_oneof:"body"`
 	// Gateways' deltas, which may not be durable anywhere yet. They are processed before body.
-	Forwards []*Delta `protobuf:"bytes,14,rep,name=forwards,proto3" json:"forwards,omitempty"`
-	// A message without it is refused.
-	ProtocolVersion uint32 `protobuf:"varint,13,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Forwards      []*Delta `protobuf:"bytes,14,rep,name=forwards,proto3" json:"forwards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -392,15 +389,6 @@ func (x *PeerMessage) GetRepair() *Delta {
 	return nil
 }
 
-func (x *PeerMessage) GetCatalog() []byte {
-	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_Catalog); ok {
-			return x.Catalog
-		}
-	}
-	return nil
-}
-
 func (x *PeerMessage) GetRegister() []byte {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_Register); ok {
@@ -426,13 +414,6 @@ func (x *PeerMessage) GetForwards() []*Delta {
 	return nil
 }
 
-func (x *PeerMessage) GetProtocolVersion() uint32 {
-	if x != nil {
-		return x.ProtocolVersion
-	}
-	return 0
-}
-
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -454,11 +435,6 @@ type PeerMessage_Repair struct {
 	Repair *Delta `protobuf:"bytes,8,opt,name=repair,proto3,oneof"`
 }
 
-type PeerMessage_Catalog struct {
-	// An unsigned catalog, for a peer with an older revision.
-	Catalog []byte `protobuf:"bytes,10,opt,name=catalog,proto3,oneof"`
-}
-
 type PeerMessage_Register struct {
 	// Signed objects for the catalog's register; see docs/internals/formats/register.md.
 	Register []byte `protobuf:"bytes,11,opt,name=register,proto3,oneof"`
@@ -475,8 +451,6 @@ func (*PeerMessage_Status) isPeerMessage_Body() {}
 func (*PeerMessage_Fetch) isPeerMessage_Body() {}
 
 func (*PeerMessage_Repair) isPeerMessage_Body() {}
-
-func (*PeerMessage_Catalog) isPeerMessage_Body() {}
 
 func (*PeerMessage_Register) isPeerMessage_Body() {}
 
@@ -1401,7 +1375,7 @@ const file_peer_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12#\n" +
-	"\rheader_digest\x18\x03 \x01(\x06R\fheaderDigest\"\xda\x04\n" +
+	"\rheader_digest\x18\x03 \x01(\x06R\fheaderDigest\"\x9f\x04\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12%\n" +
@@ -1410,15 +1384,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\v2\x12.storesum.v1.ProbeH\x00R\x05probe\x12-\n" +
 	"\x06status\x18\x05 \x01(\v2\x13.storesum.v1.StatusH\x00R\x06status\x12*\n" +
 	"\x05fetch\x18\a \x01(\v2\x12.storesum.v1.FetchH\x00R\x05fetch\x12,\n" +
-	"\x06repair\x18\b \x01(\v2\x12.storesum.v1.DeltaH\x00R\x06repair\x12\x1a\n" +
-	"\acatalog\x18\n" +
-	" \x01(\fH\x00R\acatalog\x12\x1c\n" +
+	"\x06repair\x18\b \x01(\v2\x12.storesum.v1.DeltaH\x00R\x06repair\x12\x1c\n" +
 	"\bregister\x18\v \x01(\fH\x00R\bregister\x12F\n" +
 	"\x0fregister_report\x18\x12 \x01(\v2\x1b.storesum.v1.RegisterReportH\x00R\x0eregisterReport\x12.\n" +
-	"\bforwards\x18\x0e \x03(\v2\x12.storesum.v1.DeltaR\bforwards\x12)\n" +
-	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersionB\x06\n" +
+	"\bforwards\x18\x0e \x03(\v2\x12.storesum.v1.DeltaR\bforwardsB\x06\n" +
 	"\x04bodyJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
-	"J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xb0\a\n" +
+	"J\x04\b\n" +
+	"\x10\vJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xb0\a\n" +
 	"\x0eRegisterReport\x12:\n" +
 	"\x06record\x18\x01 \x01(\v2\".storesum.v1.RegisterReport.RecordR\x06record\x12'\n" +
 	"\x0fpromised_number\x18\x02 \x01(\x04R\x0epromisedNumber\x12\x1f\n" +
@@ -1624,7 +1596,6 @@ func file_peer_proto_init() {
 		(*PeerMessage_Status)(nil),
 		(*PeerMessage_Fetch)(nil),
 		(*PeerMessage_Repair)(nil),
-		(*PeerMessage_Catalog)(nil),
 		(*PeerMessage_Register)(nil),
 		(*PeerMessage_RegisterReport)(nil),
 	}

@@ -2,41 +2,30 @@ package wire
 
 import "fmt"
 
-// See docs/internals/formats/sync.md.
-const (
-	// ProtocolVersion names the meaning of all messages between nodes. It rises with any change that a receiver must not
-	// ignore.
-	ProtocolVersion = 2
-	// MinGatewayVersion is the oldest version that an aggregator accepts from a gateway.
-	MinGatewayVersion = 1
-	// MinPeerVersion is the oldest version that an aggregator accepts from another one.
-	MinPeerVersion = 2
-)
+// ProtocolVersion names the meaning of the messages between gateways, commands and aggregators. It rises with any
+// change that a receiver must not ignore. Aggregators select their protocol in the TLS handshake instead. See
+// docs/internals/formats/sync.md.
+const ProtocolVersion = 2
 
-// resolveVersion recognizes version 1, which has no protocol_version field, by a field that older senders lack.
-func resolveVersion(statedVersion uint32, hasVersion1Field bool) uint32 {
-	if statedVersion == 0 && hasVersion1Field {
-		return 1
+// minGatewayCatalogFormat is the GatewayInfo.catalog_format of 0.6.0. Gateways of 0.5.0 have the same ProtocolVersion,
+// and state 7 in the first hello of each connection that can make requests.
+const minGatewayCatalogFormat = 8
+
+// CheckGatewayVersion returns an error that names the remedy if the sender of the hello m is older than 0.6.0.
+func (m *GatewayMessage) CheckGatewayVersion() error {
+	if m.GetProtocolVersion() < ProtocolVersion || m.Info != nil && m.Info.CatalogFormat < minGatewayCatalogFormat {
+		return fmt.Errorf("the gateway runs 0.5.0 or earlier (protocol_version %d, catalog_format %d), and this aggregator "+
+			"requires 0.6.0 or later; upgrade the gateway", m.GetProtocolVersion(), m.GetInfo().GetCatalogFormat())
 	}
-	return statedVersion
+	return nil
 }
 
-// GetSenderVersion returns the protocol version of the gateway that sent the hello m.
-func (m *GatewayMessage) GetSenderVersion() uint32 {
-	return resolveVersion(m.GetProtocolVersion(), m.GetMemberDigest() != 0)
-}
-
-// GetSenderVersion returns the protocol version of the aggregator that sent m.
-func (m *HelloResponse) GetSenderVersion() uint32 {
-	return resolveVersion(m.GetProtocolVersion(), m.GetUpload() != nil)
-}
-
-// CheckVersion returns an error that names the remedy if senderVersion is below minVersion. A newer sender passes,
+// CheckVersion returns an error that names the remedy if senderVersion is below ProtocolVersion. A newer sender passes,
 // because only the newer of two nodes knows whether they are compatible.
-func CheckVersion(senderName string, senderVersion, minVersion uint32) error {
-	if senderVersion >= minVersion {
+func CheckVersion(senderName string, senderVersion uint32) error {
+	if senderVersion >= ProtocolVersion {
 		return nil
 	}
-	return fmt.Errorf("%s has protocol version %d, and a node of version %d requires at least %d; upgrade %[1]s",
-		senderName, senderVersion, ProtocolVersion, minVersion)
+	return fmt.Errorf("%s has protocol version %d, and this node requires at least %d; upgrade %[1]s",
+		senderName, senderVersion, ProtocolVersion)
 }

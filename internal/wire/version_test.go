@@ -2,30 +2,31 @@ package wire
 
 import "testing"
 
-func TestSenderVersionIsStatedOrRecognized(t *testing.T) {
-	type message interface{ GetSenderVersion() uint32 }
-	for expected, messages := range [][]message{
-		0: {&GatewayMessage{ProductDigest: 7}, &HelloResponse{UnixTime: 1}},
-		1: {&GatewayMessage{MemberDigest: 7}, &HelloResponse{Upload: &Progress{}}},
-		2: {&GatewayMessage{ProtocolVersion: 2, MemberDigest: 7}, &HelloResponse{ProtocolVersion: 2}},
+func TestCheckGatewayVersionRefusesOnlyOlderGateways(t *testing.T) {
+	for name, test := range map[string]struct {
+		hello      *GatewayMessage
+		isAccepted bool
+	}{
+		"0.4.0":     {&GatewayMessage{Info: &GatewayInfo{CatalogFormat: 5}}, false},
+		"0.5.0":     {&GatewayMessage{ProtocolVersion: 2, Info: &GatewayInfo{CatalogFormat: 7}}, false},
+		"0.6.0":     {&GatewayMessage{ProtocolVersion: 2, Info: &GatewayInfo{CatalogFormat: 8}}, true},
+		"heartbeat": {&GatewayMessage{ProtocolVersion: 2}, true},
+		"later":     {&GatewayMessage{ProtocolVersion: 3, Info: &GatewayInfo{CatalogFormat: 9}}, true},
 	} {
-		for _, sent := range messages {
-			if actual := sent.GetSenderVersion(); actual != uint32(expected) {
-				t.Errorf("%T{%v} has version %d, expected %d", sent, sent, actual, expected)
-			}
+		if err := test.hello.CheckGatewayVersion(); (err == nil) != test.isAccepted {
+			t.Errorf("%s: got error %v, expected isAccepted=%t", name, err, test.isAccepted)
 		}
 	}
 }
 
 func TestCheckVersionRefusesOnlyOlderSenders(t *testing.T) {
-	for _, version := range []uint32{MinGatewayVersion, ProtocolVersion, ProtocolVersion + 1} {
-		if err := CheckVersion("aggregator a", version, MinGatewayVersion); err != nil {
+	for _, version := range []uint32{ProtocolVersion, ProtocolVersion + 1} {
+		if err := CheckVersion("aggregator a", version); err != nil {
 			t.Error(err)
 		}
 	}
-	const expected = "aggregator a has protocol version 0, and a node of version 2 requires at least 1; " +
-		"upgrade aggregator a"
-	if err := CheckVersion("aggregator a", 0, 1); err == nil || err.Error() != expected {
+	const expected = "aggregator a has protocol version 0, and this node requires at least 2; upgrade aggregator a"
+	if err := CheckVersion("aggregator a", 0); err == nil || err.Error() != expected {
 		t.Errorf("got error %v, expected %q", err, expected)
 	}
 }

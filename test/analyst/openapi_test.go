@@ -24,10 +24,6 @@ import (
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogapi"
-	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/chain/chainfile"
-	"github.com/storesum/storesum/internal/tools/localcluster"
-	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
 // checkedServer sends requests to one aggregator and validates each exchange against the OpenAPI file.
@@ -122,20 +118,6 @@ func (s *checkedServer) callRecordEndpoints(token string) {
 		s.recordTag = state.Tag
 		s.callEndpoint(target, token, string(state.Update.Encode()), 200)
 	}
-}
-
-// putUnsignedCatalog starts another aggregator, on an unsigned catalog as during a rolling upgrade.
-func (s *checkedServer) putUnsignedCatalog(file chainfile.File) {
-	file.Aggregators = nil
-	cluster := clustertest.New(s.t, localcluster.Options{Chain: &file, AggregatorCount: 1, OmitGateways: true})
-	bundle, err := bundle.Load(cluster.Aggregators[0].BundleDirectory)
-	requireNoError(s.t, err)
-	requireNoError(s.t, catalogfile.Save(cluster.Aggregators[0].BundleDirectory, bundle.Catalog.ProjectFormat5()))
-	requireNoError(s.t, cluster.StartAggregators(s.t.Context()))
-	unsigned := *s
-	unsigned.baseURL = "http://" + cluster.Aggregators[0].HTTPAddress
-	encoded, _ := unsigned.callEndpoint("GET /v1/admin/catalog", bundle.OperatorToken, "", 200)
-	unsigned.callEndpoint("PUT /v1/admin/catalog", bundle.OperatorToken, encoded, 200)
 }
 
 func requireSubstrings(t testing.TB, text string, substrings ...string) {
@@ -245,10 +227,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	encoded, _ := server.callEndpoint("GET /v1/admin/catalog", operator, "", 200)
 	catalog, err := chain.DecodeCatalog([]byte(encoded))
 	requireNoError(t, err)
-	server.callEndpoint("PUT /v1/admin/catalog", operator, encoded, 409)
 	server.callRecordEndpoints(operator)
-	server.putUnsignedCatalog(*cluster.Chain)
-	server.callEndpoint("PUT /v1/admin/catalog", operator, "{}", 400)
 	server.callEndpoint("POST /v1/admin/barrier", operator,
 		fmt.Sprintf(`{"placement_number":%d}`, catalog.Placement.Number), 200)
 	server.callEndpoint("POST /v1/admin/barrier", operator, `{"placement_number":99}`, 409)

@@ -4,29 +4,16 @@ import (
 	"path/filepath"
 	"testing"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
-func TestBackupOfThePreviousReleaseRestoresUnderLoad(t *testing.T) {
-	testRestoreUnderLoad(t, clustertest.PreviousCommit)
-}
-
-func TestBackupOfTheFourthReleaseRestoresUnderLoad(t *testing.T) {
-	testRestoreUnderLoad(t, clustertest.FourthCommit)
-}
-
 // The tills trade and the analysts query throughout. The gateways have acked versions that the backup lacks.
-func testRestoreUnderLoad(t *testing.T, commit string) {
+func TestBackupOfThePreviousReleaseRestoresUnderLoad(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, buildRelease(t, commit), 3)
+	f := startFixture(t, buildRelease(t, clustertest.PreviousCommit), 3)
 	runUnderLoad := func(procedure func()) {
-		var traffic errgroup.Group
-		traffic.Go(func() error { return f.runSteps(stepsPerDay) })
-		procedure()
-		requireNoError(t, traffic.Wait())
-		f.tradeAndCompare(1)
+		f.runUnderLoad(stepsPerDay, procedure)
+		f.requireAgreement()
 	}
 	binary, backupDirectory := clustertest.GetBinary(t), filepath.Join(t.TempDir(), "backups")
 	f.tradeAndCompare(4 * stepsPerDay)

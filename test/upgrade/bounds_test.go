@@ -148,7 +148,7 @@ func (f *fixture) requireTrueBounds(stores []*store) {
 func TestCategoryBoundsHoldTheTills(t *testing.T) {
 	t.Parallel()
 	options := simulate.Options{Seed: 1, StoreCount: *boundsStoreCount + 1, VeryLateShare: *boundsLateShare}
-	f := startChain(t, buildRelease(t, clustertest.FourthCommit), 3, simulate.NewChain(options))
+	f := startChain(t, buildRelease(t, clustertest.PreviousCommit), 3, simulate.NewChain(options))
 	current, dayCount := f.stores[:*boundsStoreCount], cell.Day(*boundsDayCount)
 	requireNoError(t, f.runSteps(stepsPerDay))
 	f.stopAggregators()

@@ -43,9 +43,6 @@ var (
 
 // fixture is a chain that a released binary has created and started.
 type fixture struct {
-	// releasedDirectory is a copy of the output directory from before its catalog needed a newer format.
-	releasedDirectory string
-
 	*localcluster.Cluster
 	t        *testing.T
 	ctx      context.Context

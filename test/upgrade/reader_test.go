@@ -8,13 +8,11 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 const monitorInterval = 50 * time.Millisecond
@@ -44,13 +42,9 @@ func (f *fixture) openReaders() {
 			return endpoint.Call(f.ctx, http.MethodPost, "/v1/query", query, result)
 		}})
 	}
-	if !f.previous.isFirst {
+	if f.previous.isSupported() {
 		f.readers = append(f.readers, f.startOldClient())
 	}
-}
-
-func (f *fixture) findAggregator(id string) *localcluster.Node {
-	return f.Aggregators[slices.IndexFunc(f.Aggregators, func(a *localcluster.Aggregator) bool { return a.ID == id })].Node
 }
 
 // startOldClient starts one process for the whole test, so that its cached state spans the upgrade.

@@ -2,8 +2,6 @@ package upgrade
 
 import (
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -45,64 +43,25 @@ func (f *fixture) requireClosedDays(stores []*store) {
 	}
 }
 
-// copyReleasedDirectory precedes the first signed catalog, which no released CLI reads.
-func (f *fixture) copyReleasedDirectory() {
-	f.releasedDirectory = filepath.Join(f.t.TempDir(), "bundles")
-	requireNoError(f.t, os.CopyFS(f.releasedDirectory, os.DirFS(f.BundleDirectory)))
-}
-
-// copyDirectoryWithLocalTokens returns a copy of the released directory that has each gateway's own admin.token.
-func (f *fixture) copyDirectoryWithLocalTokens() string {
-	directory := filepath.Join(f.t.TempDir(), "bundles")
-	requireNoError(f.t, os.CopyFS(directory, os.DirFS(f.releasedDirectory)))
-	for _, s := range f.stores {
-		path := filepath.Join(directory, "stores", s.ID, "admin.token")
-		requireNoError(f.t, os.WriteFile(path, []byte(s.AdminToken), 0o600))
+// requireCommands settles with the oldest supported command, and compares its answers with the tills.
+func (f *fixture) requireCommands() {
+	binary := clustertest.GetBinary(f.t)
+	if f.previous.isSupported() {
+		binary = f.previous.binary
 	}
-	return directory
-}
-
-// runOldCommand runs the released CLI. If it cannot find the local tokens, it must be told of them, and work with them.
-func (f *fixture) runOldCommand(lacksLocalTokens bool, arguments ...string) {
-	directory := f.releasedDirectory
-	if lacksLocalTokens {
-		command := exec.CommandContext(f.ctx, f.previous.binary, append(arguments, "--chain-dir", directory)...)
-		if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "the admin.token in") {
-			f.t.Errorf("%s without the local token returned %v:\n%s", arguments[0], err, output)
-		}
-		directory = f.copyDirectoryWithLocalTokens()
-	}
-	f.runCommand(f.previous.binary, append(arguments, "--chain-dir", directory)...)
-}
-
-// requireOldCommands settles with the released CLI, and compares its answers with the tills.
-func (f *fixture) requireOldCommands() {
-	aggregators := []string{"--aggregator", strings.Join(f.ListHTTPAddresses(), ",")}
-	access := append([]string{"--chain-dir", f.releasedDirectory}, aggregators...)
+	directory := []string{"--chain-dir", f.BundleDirectory}
+	access := append([]string{"--aggregator", strings.Join(f.ListHTTPAddresses(), ",")}, directory...)
 	var gateways []string
 	for _, s := range f.stores {
 		gateways = append(gateways, "--gateway", s.ID+"="+s.HTTPAddress)
 	}
-	f.runOldCommand(f.previous.lacksLocalTokens, append([]string{"settle"}, gateways...)...)
-	verify := slices.Concat([]string{"verify"}, aggregators, gateways)
-	f.runCommand(f.previous.binary,
-		append(verify, "--wait", testTimeout.String(), "--chain-dir", f.copyDirectoryWithLocalTokens())...)
-	f.runOldCommand(true, verify...)
-	f.runCommand(f.previous.binary, slices.Concat([]string{"status"}, access, gateways)...)
+	f.runCommand(binary, slices.Concat([]string{"settle"}, directory, gateways)...)
+	f.runCommand(binary, slices.Concat([]string{"verify", "--wait", testTimeout.String()}, access, gateways)...)
+	f.runCommand(binary, slices.Concat([]string{"status"}, access, gateways)...)
 	query := buildAllTimeQuery(client.DimensionStore)
 	arguments := append([]string{"query", "--from", query.From, "--to", query.To, "--group-by", "store"}, access...)
-	if f.previous.isFirst {
-		output, err := exec.CommandContext(f.ctx, f.previous.binary, arguments...).CombinedOutput()
-		if err == nil || !strings.Contains(string(output), "upgrade the client") {
-			f.t.Errorf("the first release's query ended with error %v, expected a refusal:\n%s", err, output)
-		}
-		for _, s := range f.stores {
-			requireNoError(f.t, f.recordGateway(s))
-		}
-		return
-	}
-	table := strings.Join(strings.Fields(f.runCommand(f.previous.binary, arguments...)), ",")
-	export := f.runCommand(f.previous.binary, append(arguments, "--format", "csv")...)
+	table := strings.Join(strings.Fields(f.runCommand(binary, arguments...)), ",")
+	export := f.runCommand(binary, append(arguments, "--format", "csv")...)
 	for _, s := range f.stores {
 		requireNoError(f.t, f.recordGateway(s))
 		till := s.oracle.SumTotals()

@@ -20,7 +20,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	t.Parallel()
 	for _, commit := range []string{
 		clustertest.FirstCommit, clustertest.SecondCommit, clustertest.ThirdCommit, clustertest.InterimCommit,
-		clustertest.FourthCommit, clustertest.PreviousCommit,
+		clustertest.FourthCommit, clustertest.FifthCommit, clustertest.PreviousCommit,
 	} {
 		t.Run(commit[:7], func(t *testing.T) {
 			t.Parallel()
@@ -60,7 +60,6 @@ func runOfflineUpgrade(f *fixture, hasReturnCaveats bool) {
 		requireTokens()
 	}
 
-	f.copyReleasedDirectory()
 	for _, node := range f.ListNodes() {
 		node.Kill() // The logs then hold changes that no checkpoint has.
 		node.Binary = binary
@@ -89,7 +88,7 @@ func runOfflineUpgrade(f *fixture, hasReturnCaveats bool) {
 	f.requireClosedDays(f.stores[1:4])
 	f.requireTrueBounds(f.stores[1:4])
 	f.requireGaps(rejectionGaps)
-	f.requireOldCommands()
+	f.requireCommands()
 	f.requireAgreement()
 
 	// The gateways alone, and then a backup that extends the released one, restore the cells of both releases.

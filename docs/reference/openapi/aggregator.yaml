@@ -348,24 +348,6 @@ paths:
         "200": {description: The node's newest revision., content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
-    put:
-      operationId: installCatalog
-      summary: Install a revision of a chain that is not yet signed, which then spreads to peers and gateways
-      security: [{operatorToken: []}]
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}}
-      responses:
-        "200":
-          description: The revision that the node now has.
-          content:
-            application/json:
-              schema: {type: object, required: [chain_revision], properties: {chain_revision: {type: integer}}}
-        "400": {$ref: "#/components/responses/Error"}
-        "401": {$ref: "#/components/responses/Error"}
-        "403": {$ref: "#/components/responses/Error"}
-        "409": {$ref: "#/components/responses/Error"}
-        "413": {$ref: "#/components/responses/Error"}
-        "503": {$ref: "#/components/responses/Error"}
-        "507": {$ref: "#/components/responses/Error"}
   /v1/admin/record:
     get:
       operationId: getRecord
@@ -950,6 +932,7 @@ components:
               id: {type: string}
               responsive: {type: boolean}
               transfer_stalled: {type: boolean, description: "The peer responds, but has received none of this node's waiting bulk data for 10 s."}
+              other_release: {type: boolean, description: "The node refuses the peer, whose release cannot run beside its own."}
         shards:
           type: array
           items:

@@ -93,8 +93,8 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// FollowPeers expires the store-days that a reachable replica has expired. A replica that fails to answer, as one of
-// 0.5.0 does, is asked again by the next call.
+// FollowPeers expires the store-days that a reachable replica has expired. A replica that fails to answer is asked
+// again by the next call.
 func (s *Service) FollowPeers(ctx context.Context) error {
 	catalog, expired := s.Node.GetCatalog(), map[chain.ShardCode]storage.StoreDays{}
 	for index, shard := range catalog.Placement.Shards {

@@ -32,12 +32,14 @@ func (s *Service) IssueCertificate(
 	case !isKnown:
 		return nil, fmt.Errorf("store %q is not in catalog revision %d; run storesum cluster apply",
 			caller.ID, catalog.Revision)
+	case caller.IsToken && request.ProtocolVersion < wire.ProtocolVersion:
+		return nil, status.Error(codes.PermissionDenied, "the gateway runs 0.4.0 or earlier; upgrade it, and enrol again")
 	case slices.Contains(s.node.GetRevocations().Serials, caller.Serial):
 		return nil, status.Error(codes.PermissionDenied, "the store's certificate or enrolment token is revoked")
 	}
 	reply, err := s.bundle.IssueCertificate(caller, request, catalog.Stores[code].GatewayHosts, time.Now())
 	if err == nil && caller.IsToken {
-		reply.Catalog, reply.SignedCatalog, err = s.node.EncodeStoreCatalog(code, request.ProtocolVersion)
+		reply.SignedCatalog, err = s.node.EncodeStoreCatalog(code)
 	}
 	if err == nil && caller.IsToken {
 		binding := &wire.TokenBinding{Serial: caller.Serial, PublicKey: request.PublicKey}

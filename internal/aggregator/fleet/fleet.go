@@ -30,8 +30,8 @@ const (
 // Node is the part of an aggregator that a Service uses.
 type Node interface {
 	GetCatalog() *chain.Catalog
-	// EncodeStoreCatalog returns the catalog for a gateway of protocolVersion: either unsigned, or as a signed update.
-	EncodeStoreCatalog(store chain.StoreCode, protocolVersion uint32) (unsigned, update []byte, err error)
+	// EncodeStoreCatalog returns the catalog of a gateway as a signed update.
+	EncodeStoreCatalog(store chain.StoreCode) ([]byte, error)
 	GetConflicts() *replica.Conflicts
 	GetRevocations() *bundle.Revocations
 	GetRestoredStores() replica.RestoredStores

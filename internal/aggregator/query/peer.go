@@ -61,8 +61,7 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (*shardRe
 	request := &querypb.Request{
 		ChainRevision: x.revision.Catalog.Revision, Shards: a.shards, KnownFingerprints: make([]uint64, len(a.shards)),
 		SkipsScan: x.skipsScan, PinsSnapshots: x.pinsSnapshots, ReadsKnownSnapshots: x.pinned != nil,
-		KnownGapFingerprints: make([]uint64, len(a.shards)), PairingVersion: pairingVersion,
-		OmitsRepeatedStores: len(x.jobs) > 1,
+		KnownGapFingerprints: make([]uint64, len(a.shards)),
 	}
 	for _, j := range x.jobs {
 		request.Specs = append(request.Specs, j.plan.Spec)
@@ -90,9 +89,6 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (*shardRe
 	}
 	return result, nil
 }
-
-// pairingVersion is in each sub-query message, because 0.5.0 requires it.
-const pairingVersion = 1
 
 // decodeResponse fills in result, whose statuses are those that the request named.
 func (x *execution) decodeResponse(encoded []byte, result *shardResult) error {

@@ -120,7 +120,7 @@ func (x *execution) buildResponse(request *querypb.Request, result *shardResult)
 	response := &querypb.Response{
 		UnavailableStores: result.unavailable, Statuses: make([][]byte, len(request.Shards)),
 		BarrierNanoseconds: int64(result.barrierTime), QueueNanoseconds: int64(result.queueTime),
-		GapLists: make([][]byte, len(request.Shards)), PairingVersion: pairingVersion,
+		GapLists: make([][]byte, len(request.Shards)),
 	}
 	for index, status := range result.statuses {
 		if encoded, fingerprint := status.GetEncoding(); fingerprint != request.KnownFingerprints[index] {

@@ -87,7 +87,6 @@ func TestKnownStatusIsNotSentAgain(t *testing.T) {
 	c, _ := newLoadedCluster(t, 5)
 	request := &querypb.Request{
 		ChainRevision: 1, Shards: []uint32{1}, KnownFingerprints: []uint64{0}, KnownGapFingerprints: []uint64{0},
-		PairingVersion: pairingVersion,
 	}
 	getStatusSize := func() int {
 		response, err := c.nodes[1].answerPeer(t.Context(), request)

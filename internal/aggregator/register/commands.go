@@ -170,17 +170,6 @@ func (r *Register) Recover(ctx context.Context, update *signed.Update) (*catalog
 	})
 }
 
-// InstallUnsigned installs a catalog from a peer or a command of protocol version 1, whose chains have no header.
-func (r *Register) InstallUnsigned(ctx context.Context, catalog *chain.Catalog) error {
-	_, err := r.installValue(ctx, func(current *Value) (*Value, error) {
-		if current.Snapshot != nil {
-			return nil, errors.New("the chain's catalog is signed, and this one is not; upgrade the storesum command")
-		}
-		return newUnsignedValue(catalog)
-	})
-	return err
-}
-
 // mustContinueExclusions reports whether the forced value next needs the exclusions in force. Without them, excluded
 // members could commit edits without half of the in-sync ones, from which a member on an old disk would then recover.
 // Only the operator's assertion that in-sync members are lost rules that out, and only if each majority of the members

@@ -39,7 +39,7 @@ func (o *outbox) getLastProbeID() uint64 { return o.lastProbeID }
 
 // sendToPeer stamps message with the incarnation and the catalog, without which the receiver may not count it (R1).
 func (n *Node) sendToPeer(p *peer, priority wire.Priority, message *wire.PeerMessage) {
-	message.Incarnation, message.ProtocolVersion = n.incarnation, wire.ProtocolVersion
+	message.Incarnation = n.incarnation
 	message.ChainRevision, message.CatalogDigest = n.catalog.Revision, n.catalogDigest
 	n.Network.Send(p.id, priority, message)
 }

@@ -21,21 +21,6 @@ func (h *handler) serveCatalog(writer http.ResponseWriter, _ *http.Request) erro
 	return nil
 }
 
-func (h *handler) installCatalog(e *exchange) error {
-	encoded, err := e.readBody(chain.MaxCatalogBytes, catalogSizeFactor)
-	if err != nil {
-		return err
-	}
-	catalog, err := chain.DecodeCatalog(encoded)
-	if err != nil {
-		return httpapi.NewInvalidError("%v", err)
-	}
-	if err := h.Register.InstallUnsigned(e.request.Context(), catalog); err != nil {
-		return err
-	}
-	return httpapi.WriteJSON(e.writer, map[string]uint64{"chain_revision": h.Node.GetCatalog().Revision})
-}
-
 // serveBarrier succeeds only if the node has caught up with a quorum on every store of every shard that it holds,
 // and has the sums of those that are moving to it.
 func (h *handler) serveBarrier(writer http.ResponseWriter, request *http.Request) error {

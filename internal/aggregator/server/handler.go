@@ -137,7 +137,6 @@ func (h *handler) listRoutes() []route {
 		{"POST /v1/admin/gaps/clear", permitOperator, h.clearGaps},
 		{"POST /v1/admin/users/subjects", permitOperator, h.listSubjects},
 		{"GET /v1/admin/catalog", permitOperator, h.serveCatalog},
-		{"PUT /v1/admin/catalog", permitOperator, h.admitRequests(h.installCatalog)},
 		{"GET " + catalogapi.RecordPath, permitOperator, h.admitRequests(h.serveRecord)},
 		{"PUT " + catalogapi.RecordPath, permitOperator, h.serveUpdate(h.commitRecord)},
 		{"POST " + catalogapi.RecoverPath, permitOperator, h.serveUpdate(h.recoverRecord)},

@@ -55,7 +55,7 @@ func (c *connection) handleHelloResponse(helloResponse *wire.HelloResponse, repl
 		return nil
 	}
 	// An older aggregator would ignore the caveats that it does not know, and call their days exact.
-	err := wire.CheckVersion("aggregator "+c.aggregatorID, helloResponse.GetSenderVersion(), wire.ProtocolVersion)
+	err := wire.CheckVersion("aggregator "+c.aggregatorID, helloResponse.ProtocolVersion)
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func describeNode(ctx context.Context, endpoint *client.Endpoint) (node nodeDesc
 		return node, err
 	}
 	node.id = status.Node
-	if status.ProtocolVersion < wire.MinPeerVersion {
+	if status.ProtocolVersion < wire.ProtocolVersion {
 		return node, fmt.Errorf("aggregator %s runs 0.4.0 or earlier; back it up with that release's command", node.id)
 	}
 	err = endpoint.Call(ctx, http.MethodGet, catalogapi.RecordPath, nil, &node.state)

@@ -211,6 +211,7 @@ type aggregatorStatus struct {
 		ID                string `json:"id"`
 		IsResponsive      bool   `json:"responsive"`
 		IsTransferStalled bool   `json:"transfer_stalled"`
+		IsOtherRelease    bool   `json:"other_release"`
 	} `json:"peers"`
 	Shards []struct {
 		Replicas          []string `json:"replicas"`
@@ -247,7 +248,7 @@ func describeAggregator(encoded json.RawMessage) (line string, isHealthy bool, e
 		status.ChainRevision, status.PlacementNumber, len(status.Shards), noQuorumCount, movingCount, storeCount,
 		unreadyCount, behindCount, status.GatewaySessionCount, cmp.Or(status.Software, "-"), strings.Join(silentPeers, ","))
 	canSync := len(status.WritesWaitFor) == 0 && !status.IsDiskFailing && !status.expiresWithin(0) &&
-		len(status.listStalledPeers()) == 0
+		len(status.listStalledPeers())+len(status.listRefusedPeers()) == 0
 	return line, status.IsReady && noQuorumCount == 0 && canSync && !status.needsRecovery(), err
 }
 
@@ -258,6 +259,15 @@ func (s *aggregatorStatus) needsRecovery() bool {
 func (s *aggregatorStatus) listStalledPeers() (ids []string) {
 	for _, peer := range s.Peers {
 		if peer.IsTransferStalled {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
+}
+
+func (s *aggregatorStatus) listRefusedPeers() (ids []string) {
+	for _, peer := range s.Peers {
+		if peer.IsOtherRelease {
 			ids = append(ids, peer.ID)
 		}
 	}
@@ -295,6 +305,10 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 	if ids := s.listStalledPeers(); len(ids) > 0 {
 		fmt.Fprintf(writer, "%s: its bulk data does not reach %s, although probes do. Check the path and its MTU.\n\n",
 			s.Node, strings.Join(ids, " or "))
+	}
+	if ids := s.listRefusedPeers(); len(ids) > 0 {
+		fmt.Fprintf(writer, "%s: it cannot run beside the release of %s. Stop all aggregators, upgrade each, and start "+
+			"them; see docs/operators/upgrading.md.\n\n", s.Node, strings.Join(ids, " and "))
 	}
 	if len(s.ForkedStores) > 0 {
 		fmt.Fprintf(writer, "%s: its backup has days of %s that the other replicas lack. Restore those too, or keep their "+

@@ -393,13 +393,8 @@ type Request struct {
 	ReadsKnownSnapshots bool `protobuf:"varint,7,opt,name=reads_known_snapshots,json=readsKnownSnapshots,proto3" json:"reads_known_snapshots,omitempty"`
 	// Aligned with shards: the gap_fingerprint of the status that the sender has, or 0.
 	KnownGapFingerprints []uint64 `protobuf:"fixed64,8,rep,packed,name=known_gap_fingerprints,json=knownGapFingerprints,proto3" json:"known_gap_fingerprints,omitempty"`
-	// Always 1, here and in Response. Only 0.5.0 reads it.
-	PairingVersion uint32 `protobuf:"varint,9,opt,name=pairing_version,json=pairingVersion,proto3" json:"pairing_version,omitempty"`
-	// A peer omits the late postings and the left-out stores of a Spec with the scope of an earlier one. 0.5.0 does so
-	// only if this is set.
-	OmitsRepeatedStores bool `protobuf:"varint,10,opt,name=omits_repeated_stores,json=omitsRepeatedStores,proto3" json:"omits_repeated_stores,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -488,20 +483,6 @@ func (x *Request) GetKnownGapFingerprints() []uint64 {
 	return nil
 }
 
-func (x *Request) GetPairingVersion() uint32 {
-	if x != nil {
-		return x.PairingVersion
-	}
-	return 0
-}
-
-func (x *Request) GetOmitsRepeatedStores() bool {
-	if x != nil {
-		return x.OmitsRepeatedStores
-	}
-	return false
-}
-
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the node refuses the whole request. No other field is then set.
@@ -515,10 +496,9 @@ type Response struct {
 	BarrierNanoseconds int64   `protobuf:"varint,5,opt,name=barrier_nanoseconds,json=barrierNanoseconds,proto3" json:"barrier_nanoseconds,omitempty"`
 	QueueNanoseconds   int64   `protobuf:"varint,6,opt,name=queue_nanoseconds,json=queueNanoseconds,proto3" json:"queue_nanoseconds,omitempty"`
 	// Aligned with Request.shards: an encoded GapList, or empty if the sender's gap fingerprint matches.
-	GapLists       [][]byte `protobuf:"bytes,7,rep,name=gap_lists,json=gapLists,proto3" json:"gap_lists,omitempty"`
-	PairingVersion uint32   `protobuf:"varint,8,opt,name=pairing_version,json=pairingVersion,proto3" json:"pairing_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	GapLists      [][]byte `protobuf:"bytes,7,rep,name=gap_lists,json=gapLists,proto3" json:"gap_lists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -598,13 +578,6 @@ func (x *Response) GetGapLists() [][]byte {
 		return x.GapLists
 	}
 	return nil
-}
-
-func (x *Response) GetPairingVersion() uint32 {
-	if x != nil {
-		return x.PairingVersion
-	}
-	return 0
 }
 
 // Sums is the outcome of one Spec.
@@ -1111,7 +1084,7 @@ const file_subquery_proto_rawDesc = "" +
 	"\n" +
 	"descending\x18\x03 \x01(\bR\n" +
 	"descending\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xb3\x03\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xe2\x02\n" +
 	"\aRequest\x12%\n" +
 	"\x0echain_revision\x18\x01 \x01(\x04R\rchainRevision\x12-\n" +
 	"\x05specs\x18\x02 \x03(\v2\x17.storesum.query.v1.SpecR\x05specs\x12\x16\n" +
@@ -1121,10 +1094,9 @@ const file_subquery_proto_rawDesc = "" +
 	"skips_scan\x18\x05 \x01(\bR\tskipsScan\x12%\n" +
 	"\x0epins_snapshots\x18\x06 \x01(\bR\rpinsSnapshots\x122\n" +
 	"\x15reads_known_snapshots\x18\a \x01(\bR\x13readsKnownSnapshots\x124\n" +
-	"\x16known_gap_fingerprints\x18\b \x03(\x06R\x14knownGapFingerprints\x12'\n" +
-	"\x0fpairing_version\x18\t \x01(\rR\x0epairingVersion\x122\n" +
-	"\x15omits_repeated_stores\x18\n" +
-	" \x01(\bR\x13omitsRepeatedStores\"\xdc\x02\n" +
+	"\x16known_gap_fingerprints\x18\b \x03(\x06R\x14knownGapFingerprintsJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"\xb9\x02\n" +
 	"\bResponse\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.storesum.query.v1.RefusalR\arefusal\x12\x1a\n" +
 	"\bstatuses\x18\x02 \x03(\fR\bstatuses\x12-\n" +
@@ -1132,8 +1104,7 @@ const file_subquery_proto_rawDesc = "" +
 	"\x04sums\x18\x04 \x03(\v2\x17.storesum.query.v1.SumsR\x04sums\x12/\n" +
 	"\x13barrier_nanoseconds\x18\x05 \x01(\x03R\x12barrierNanoseconds\x12+\n" +
 	"\x11queue_nanoseconds\x18\x06 \x01(\x03R\x10queueNanoseconds\x12\x1b\n" +
-	"\tgap_lists\x18\a \x03(\fR\bgapLists\x12'\n" +
-	"\x0fpairing_version\x18\b \x01(\rR\x0epairingVersion\"\x81\x02\n" +
+	"\tgap_lists\x18\a \x03(\fR\bgapListsJ\x04\b\b\x10\t\"\x81\x02\n" +
 	"\x04Sums\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.storesum.query.v1.RefusalR\arefusal\x12.\n" +
 	"\x05table\x18\x02 \x01(\v2\x18.storesum.query.v1.TableR\x05table\x12,\n" +

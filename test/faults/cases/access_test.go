@@ -178,7 +178,7 @@ var endpoints = []endpoint{
 	{false, http.MethodGet, "/v1/catalog"},
 	{false, http.MethodGet, "/v1/replica/totals"},
 	{false, http.MethodGet, "/v1/admin/catalog"},
-	{false, http.MethodPut, "/v1/admin/catalog"},
+	{false, http.MethodPut, "/v1/admin/record"},
 	{false, http.MethodPost, "/v1/admin/barrier"},
 }
 

@@ -3,14 +3,12 @@ package cases
 import (
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator"
 	"github.com/storesum/storesum/internal/tools/localcluster"
-	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
 // waitForExclusion waits until each of survivors excludes exactly excludedIDs from every shard.
@@ -125,27 +123,25 @@ func TestQueriesContinueWhenExcludedReplicaReturnsAndSurvivorDies(t *testing.T) 
 	f.requireOracleTotals()
 }
 
-func TestRollingUpgradeOfAggregators(t *testing.T) {
-	previousBinary := filepath.Join(clustertest.BuildRelease(t, clustertest.PreviousCommit), "storesum")
-	f := startFixture(t, fixtureOptions{storeCount: 6, binary: previousBinary})
-	for index, upgraded := range f.Aggregators {
+func TestRollingRestartOfAggregators(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 6})
+	for index, restarted := range f.Aggregators {
 		f.sellAndSync(2)
-		upgraded.Binary = clustertest.GetBinary(t)
-		f.requireNoError(upgraded.Restart(f.ctx))
+		f.requireNoError(restarted.Restart(f.ctx))
 		f.sellAndSync(2)
 		f.requireAckedState()
 
-		// Each quorum now has the upgraded replica.
+		// Each quorum now has the restarted replica.
 		stopped := f.Aggregators[(index+2)%len(f.Aggregators)]
 		stopped.Kill()
 		f.requireNoError(f.stores[index].Restart(f.ctx))
 		f.sellAndSync(2)
 		f.requireAckedState()
 		f.requireNoError(stopped.Restart(f.ctx))
-		if index == 1 { // Two new replicas exclude an old one, and take it back.
+		if index == 1 { // Two restarted replicas exclude the third, and take it back.
 			f.Aggregators[2].Kill()
 			f.waitForExclusion(f.Aggregators[:2], f.Aggregators[2].ID)
-			f.requireNoError(upgraded.Restart(f.ctx))
+			f.requireNoError(restarted.Restart(f.ctx))
 			f.requireNoError(f.Aggregators[2].Restart(f.ctx))
 		}
 	}

@@ -3,13 +3,11 @@ package cases
 import (
 	"flag"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/internal/tools/localcluster"
-	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
 // restartBesideDeadReplica leaves three of five replicas, one of which has recovered an empty disk without the fourth.
@@ -31,26 +29,23 @@ func TestFiveReplicasServeWithThreeUp(t *testing.T) {
 	f.restartBesideDeadReplica()
 }
 
-func TestRollingUpgradeOfFiveReplicas(t *testing.T) {
+func TestRollingRestartOfFiveReplicas(t *testing.T) {
 	skipIfShort(t)
-	previousBinary := filepath.Join(clustertest.BuildRelease(t, clustertest.PreviousCommit), "storesum")
-	f := startFixture(t, fixtureOptions{aggregatorCount: 5, replicationFactor: 5, binary: previousBinary})
-	for index, upgraded := range f.Aggregators {
-		upgraded.Binary = clustertest.GetBinary(t)
-		f.requireNoError(upgraded.Restart(f.ctx))
+	f := startFixture(t, fixtureOptions{aggregatorCount: 5, replicationFactor: 5})
+	for index, restarted := range f.Aggregators {
+		f.requireNoError(restarted.Restart(f.ctx))
 		f.sellAndSync(1)
-		if index == 3 { // Three upgraded replicas recover an empty one beside a dead one of the previous release.
+		if index == 3 { // Three restarted replicas recover an empty one beside a dead one.
 			f.Aggregators[4].Kill()
-			f.replaceDisk(upgraded.Node, "")
-			f.requireNoError(upgraded.Start())
+			f.replaceDisk(restarted.Node, "")
+			f.requireNoError(restarted.Start())
 			f.sellAndSync(1)
-			f.requireNoError(upgraded.WaitUntilReady(f.ctx))
+			f.requireNoError(restarted.WaitUntilReady(f.ctx))
 			f.requireAckedState()
 			f.requireNoError(f.Aggregators[4].Restart(f.ctx))
 		}
 	}
 	f.applyChain()
-	f.stores[0].Binary = clustertest.GetBinary(t)
 	f.restartBesideDeadReplica()
 }
 

@@ -298,10 +298,9 @@ func TestMalformedPeerMessagesChangeNothing(t *testing.T) {
 		{Body: &wire.PeerMessage_Fetch{Fetch: &wire.Fetch{Manifest: &wire.Manifest{
 			Days: []int32{math.MinInt32, math.MaxInt32, 7}, Digests: []uint64{1, 2},
 		}}}},
-		{Body: &wire.PeerMessage_Catalog{Catalog: []byte("{")}, ChainRevision: math.MaxUint64},
+		{Body: &wire.PeerMessage_Register{Register: []byte("{")}, ChainRevision: math.MaxUint64},
 	} {
 		message.Incarnation, message.CatalogDigest = header.Incarnation, header.CatalogDigest
-		message.ProtocolVersion = wire.ProtocolVersion
 		f.requireNoError(stream.Send(message))
 	}
 	_, _ = stream.CloseAndRecv() // It returns once the target has received the messages.

@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -28,6 +29,7 @@ func dialAggregator(caller *bundle.Bundle, target *localcluster.Aggregator) (*gr
 }
 
 func dialWithConfig(config *tls.Config, target *localcluster.Aggregator) (*grpc.ClientConn, error) {
+	config.NextProtos = []string{transport.PeerProtocol}
 	return grpc.NewClient("passthrough:///"+target.SyncAddress, grpc.WithTransportCredentials(credentials.NewTLS(config)))
 }
 

@@ -7,13 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -33,7 +31,7 @@ func startRefusedGateway(t *testing.T, commit string) (*fixture, *store) {
 	s := f.stores[0]
 	f.requireNoError(s.Restart(f.ctx))
 	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
-		return strings.Contains(status.SyncError, "protocol version 0") || status.AckedVersion > 0
+		return strings.Contains(status.SyncError, "0.5.0 or earlier") || status.AckedVersion > 0
 	})
 	if status.AckedVersion > 0 || !strings.Contains(status.SyncError, "upgrade the gateway") {
 		t.Fatalf("version %d is acked, with error %q; expected a refusal", status.AckedVersion, status.SyncError)
@@ -41,13 +39,15 @@ func startRefusedGateway(t *testing.T, commit string) (*fixture, *store) {
 	return f, s
 }
 
-// startEarlierGateway is startTradingStore with a gateway of the previous release, and current aggregators.
+// startEarlierGateway is startTradingStore with a gateway of the previous release, and current aggregators. The chain
+// is from the fourth release, so its catalog is unsigned.
 func startEarlierGateway(t *testing.T, end time.Time) (*fixture, *store) {
 	f := newFixture(t, fixtureOptions{storeCount: 1, binary: buildFourthBinary(t)})
 	for _, aggregator := range f.Aggregators {
 		aggregator.Binary = clustertest.GetBinary(t)
 	}
 	s := f.stores[0]
+	s.Binary = buildBinary(t, clustertest.PreviousCommit)
 	f.requireNoError(f.Start(f.ctx))
 	s.waitUntilAcked()
 	s.tradeUntil(end)
@@ -55,53 +55,51 @@ func startEarlierGateway(t *testing.T, end time.Time) (*fixture, *store) {
 	return f, s
 }
 
-// A gateway of the previous release hands no catalog back, so the lost edits must be repeated in their order.
-func TestEarlierGatewayWithOtherCategoryCodesIsRefused(t *testing.T) {
-	f, s := startEarlierGateway(t, getTime(0, 12))
-	backups, oldOutput, categories := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory), f.Chain.Categories
-	backups.createBackup()
-	applyCategories := func(ids ...string) {
-		f.Chain.Categories = slices.Clone(categories)
-		for _, id := range ids {
-			f.Chain.Categories = append(f.Chain.Categories, chainfile.FileCategory{ID: id, Department: categories[0].Department})
-		}
-		f.applyChain()
+// One aggregator and the gateway have missed the last edit. No node sends an unsigned catalog.
+func TestUnsignedChainConvergesOnceItIsSigned(t *testing.T) {
+	binary := buildFourthBinary(t)
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: binary})
+	s, lagging := f.stores[0], f.Aggregators[2]
+	f.sellAndSync(2)
+	s.Kill()
+	lagging.Kill()
+	for _, node := range []*localcluster.Node{s.Node, lagging.Node} { // The edit rewrites the output directory's bundles.
+		node.BundleDirectory = f.copyDirectory(node.BundleDirectory)
 	}
-	applyCategories("kefir")
-	applyCategories("apples", "kefir")
-	s.waitForStatus("on revision 3", func(status gatewayStatus) bool { return status.ChainRevision == 3 })
-
-	backups.restoreWithOutputDirectory(oldOutput)
-	applyCategories("apples", "kefir")
-	ackedVersion := s.acked.Version
-	s.tradeUntil(s.now.Add(time.Hour))
-	if status := s.waitForCodeCheck(ackedVersion); status.AckedVersion > ackedVersion+100 {
-		f.t.Fatalf("version %d is acked under other category codes", status.AckedVersion)
+	f.Chain.Stores[0].Region = "south"
+	f.writeChainFile()
+	f.requireNoError(exec.CommandContext(f.ctx, binary,
+		"cluster", "apply", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory).Run())
+	for _, node := range f.ListNodes() {
+		node.Kill()
+		node.Binary = clustertest.GetBinary(t)
+		f.requireNoError(node.Start())
 	}
-
-	backups.restoreWithOutputDirectory(oldOutput)
-	applyCategories("kefir")
-	applyCategories("apples", "kefir")
-	s.waitUntilAcked()
-}
-
-// waitForCodeCheck waits until either side refuses the other's codes, or a restored replica acks the gateway.
-func (s *store) waitForCodeCheck(ackedVersion uint64) gatewayStatus {
-	return s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
-		return strings.Contains(status.SyncError, "other category codes") ||
-			strings.Contains(status.SyncError, "lost its id") || status.AckedVersion > ackedVersion+100
-	})
-}
-
-// The hello of InterimCommit differs from that of protocol version 1 only in member_digest.
-func TestGatewayWithoutAMemberDigestIsRefused(t *testing.T) {
-	f, s := startRefusedGateway(t, clustertest.InterimCommit)
+	s.restartAtTillTime()
 	s.recordHours(2)
-	f.upgradeNode(s.Node)
+	s.waitForStatus("refused", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "run storesum cluster apply")
+	})
+
+	f.applyChain()
+	f.requireNoError(lagging.WaitUntilReady(f.ctx))
 	f.requireOracleTotals()
 }
 
-// A gateway from before protocol version 1 takes every lower central version for its ancestor, and is refused.
+// The hello of the fifth release differs from that of the previous one only in catalog_format.
+func TestOlderGatewayIsRefusedUntilItsUpgrade(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{clustertest.FourthCommit, clustertest.FifthCommit} {
+		t.Run(commit[:7], func(t *testing.T) {
+			f, s := startRefusedGateway(t, commit)
+			s.recordHours(2)
+			s.Binary = buildBinary(t, clustertest.PreviousCommit)
+			f.requireNoError(s.Restart(f.ctx))
+			f.requireOracleTotals()
+		})
+	}
+}
+
 func TestEarlierGatewayOnAnOldDiskAdoptsRestoredDays(t *testing.T) {
 	backups, s := forkGateway(startEarlierGateway(t, getTime(1, 7)))
 	backups.restoreAggregators(backups.Aggregators...)
@@ -158,7 +156,7 @@ func TestCatalogIsSignedOnlyOnceEveryAggregatorIsUpgraded(t *testing.T) {
 	}
 }
 
-func TestBackupOfThePreviousReleaseRestoresWhole(t *testing.T) {
+func TestBackupOfTheFourthReleaseRestoresWhole(t *testing.T) {
 	binary := buildFourthBinary(t)
 	f := startFixture(t, fixtureOptions{binary: binary})
 	backups := newBackupDirectory(f)
@@ -169,14 +167,15 @@ func TestBackupOfThePreviousReleaseRestoresWhole(t *testing.T) {
 		aggregator.Binary = clustertest.GetBinary(t)
 	}
 	backups.restoreAggregators(f.Aggregators...)
-	f.upgradeNode(f.stores[0].Node)
+	for _, s := range f.stores {
+		f.upgradeNode(s.Node)
+	}
 	f.sellAndSync(1)
 	f.requireAckedState()
 	f.runCommand("verify", "--chain-dir", f.BundleDirectory, "--backup", backups.path)
 	backups.createBackup()
 }
 
-// That command encodes the catalog without the retirements.
 func TestBackupCommandOfThePreviousReleaseKeepsRetirements(t *testing.T) {
 	binary := buildBinary(t, clustertest.PreviousCommit)
 	f, retired := startTradingStore(t, getTime(1, 7))
@@ -289,7 +288,7 @@ func TestComparisonIsTheSameBesideTheSecondRelease(t *testing.T) {
 	f.waitUntil(func() error {
 		log, err := os.ReadFile(upgraded.LogPath)
 		for _, peer := range f.Aggregators[1:] {
-			if !strings.Contains(string(log), "upgrade aggregator "+peer.ID) {
+			if !strings.Contains(string(log), "aggregator "+peer.ID+": it runs 0.6.0 or earlier") {
 				return errors.Join(err, errors.New("the log has no refusal of "+peer.ID))
 			}
 		}

@@ -76,6 +76,27 @@ func TestUpgradedGatewayGetsTheSignedCatalogOfItsRevision(t *testing.T) {
 	})
 }
 
+func TestUnsignedGatewayWithOtherCategoryCodesIsRefused(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.startAggregators(nil)
+		hello, digests := newHello(), f.loadBundle("stores/S1").Catalog.ListProductDigests()
+		count := len(digests) - 1
+		hello.ProductCount = uint32(count)
+		hello.ProductDigest, hello.MemberDigest = digests[count].IDs+1, digests[count].Members
+		claim := &wire.GatewayMessage{RequestId: 1, Body: &wire.GatewayMessage_Claim{Claim: &wire.Claim{Claimant: 1}}}
+		stream := f.sendRequests(hello, claim)
+		var reply *wire.AggregatorMessage
+		for reply.GetRequestId() == 0 {
+			var err error
+			reply, err = stream.Recv()
+			f.requireNoError(err)
+		}
+		if !strings.Contains(reply.GetRefusal().GetMessage(), "other category codes") {
+			f.Errorf("the claim got %v, expected a refusal of the category codes", reply)
+		}
+	})
+}
+
 func TestGatewayFollowsAPlacementWithoutASignature(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		pair := f.buildRevision(2)

@@ -20,6 +20,7 @@ import (
 // openConnection connects to agg-0 with the bundle at path.
 func (f *fixture) openConnection(path string) *grpc.ClientConn {
 	config := f.loadBundle(path).BuildSyncClientTLS("agg-0")
+	config.NextProtos = []string{transport.PeerProtocol}
 	connection, err := transport.NewGatewayClient(formatAddress(0), config, f.dialDirectly)
 	f.requireNoError(err)
 	context.AfterFunc(f.ctx, func() { connection.Close() })
@@ -77,7 +78,7 @@ func TestStoreHoldsOneUnreadRestore(t *testing.T) {
 func TestMalformedFragmentsChangeNothing(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.startAggregator(0, f.dialDirectly)
-		bodiless, err := proto.Marshal(&wire.PeerMessage{ProtocolVersion: wire.ProtocolVersion})
+		bodiless, err := proto.Marshal(&wire.PeerMessage{Incarnation: 1})
 		f.requireNoError(err)
 		for _, test := range []struct {
 			fragment *wire.Fragment
@@ -98,13 +99,8 @@ func TestMalformedFragmentsChangeNothing(t *testing.T) {
 			f.requireNoError(transfer.Send(test.fragment))
 			peerCode := readUntilError(transfer.Recv)
 			cancel()
-			expectedPeerCode := test.expected
-			if test.fragment.Size == 0 { // A peer's message must state its protocol version.
-				expectedPeerCode = codes.FailedPrecondition
-			}
-			if gatewayCode != test.expected || peerCode != expectedPeerCode {
-				f.Errorf("%v gave a gateway %s and a peer %s, expected %s and %s",
-					test.fragment, gatewayCode, peerCode, test.expected, expectedPeerCode)
+			if gatewayCode != test.expected || peerCode != test.expected {
+				f.Errorf("%v gave a gateway %s and a peer %s, expected %s", test.fragment, gatewayCode, peerCode, test.expected)
 			}
 		}
 		f.startAggregator(1, f.dialDirectly)

@@ -167,7 +167,7 @@ func TestFinishedTransferDoesNotReturnToAPausedAggregator(t *testing.T) {
 
 func TestCertificateHoldsBoundedConnections(t *testing.T) {
 	for _, test := range []struct{ bundle, protocol string }{
-		{"stores/S1", "storesum/1"}, {"stores/S1", "h2"}, {"aggregators/agg-1", "h2"},
+		{"stores/S1", "storesum/1"}, {"stores/S1", "h2"}, {"aggregators/agg-1", transport.PeerProtocol},
 	} {
 		runFixture(t, func(f *fixture) {
 			f.startAggregator(0, f.dialDirectly)

@@ -10,14 +10,15 @@ import (
 	"testing"
 )
 
-// The released commits. Data that any of them wrote must open in the current code. Only aggregators of PreviousCommit,
-// and gateways from FourthCommit on, run together with current nodes.
+// The released commits. Data that any of them wrote must open in the current code. Of their programs, all of
+// PreviousCommit but its aggregators run together with current nodes.
 const (
 	FirstCommit    = "7c8327c8a6e85b71c58f0d5bd2b5133a9018a7a7"
 	SecondCommit   = "c96d0c9d96d268c8acbaa81c9221d3a57b3fbb6b"
 	ThirdCommit    = "bba488e64404056b15481178f394c4abebd94e40"
 	FourthCommit   = "c5e1586f6a88825f78a0991a75d22ec193bab1f5"
-	PreviousCommit = "35c90a62d74ce020f2d46118a9193a830f47e05f"
+	FifthCommit    = "35c90a62d74ce020f2d46118a9193a830f47e05f"
+	PreviousCommit = "92780266bf49484e7e1f35f4e648b29aaf158991"
 	// InterimCommit lies between ThirdCommit and FourthCommit.
 	InterimCommit = "2bed0dd6212a785da2abbb98c3af19dcc651a248"
 )

@@ -89,7 +89,9 @@ type proxyHandler struct {
 // dialTarget connects to the target with the identity of the caller of an RPC.
 func (h *proxyHandler) dialTarget(ctx context.Context) (callerID string, connection *grpc.ClientConn, err error) {
 	callerID = transport.GetIdentity(ctx).ID
-	identity := credentials.NewTLS(h.Bundles[callerID].BuildSyncClientTLS(h.target.ID))
+	config := h.Bundles[callerID].BuildSyncClientTLS(h.target.ID)
+	config.NextProtos = []string{transport.PeerProtocol}
+	identity := credentials.NewTLS(config)
 	connection, err = grpc.NewClient("passthrough:///"+h.target.SyncAddress, grpc.WithTransportCredentials(identity))
 	return callerID, connection, err
 }
