@@ -25,8 +25,10 @@ const progressCheckDivisor = 12
 // endStalledSessions rolls back the transactions of feeds that are silent in a statement that began stallTimeout ago.
 func endStalledSessions(ctx context.Context, connection *pgx.Conn, stallTimeout time.Duration) error {
 	var progress []string
-	err := connection.QueryRow(ctx, "SELECT array_agg(progress) FROM ("+stalledSessionsQuery+") s",
-		stallTimeout).Scan(&progress)
+	err := runAsSessionUser(ctx, connection, func(transaction pgx.Tx) error {
+		return transaction.QueryRow(ctx, "SELECT array_agg(progress) FROM ("+stalledSessionsQuery+") s",
+			stallTimeout).Scan(&progress)
+	})
 	if err != nil || len(progress) == 0 {
 		return err
 	}
@@ -34,6 +36,14 @@ func endStalledSessions(ctx context.Context, connection *pgx.Conn, stallTimeout 
 		return err
 	}
 	const statement = "SELECT pg_terminate_backend(pid) FROM (" + stalledSessionsQuery + ") s WHERE progress = ANY ($2)"
-	_, err = connection.Exec(ctx, statement, stallTimeout, progress)
-	return err
+	return runAsSessionUser(ctx, connection, func(transaction pgx.Tx) error {
+		_, err := transaction.Exec(ctx, statement, stallTimeout, progress)
+		return err
+	})
+}
+
+// runAsSessionUser leaves any default role, which can neither see nor end the sessions of the user that has assumed it.
+// Each transaction has its own snapshot of pg_stat_activity.
+func runAsSessionUser(ctx context.Context, connection *pgx.Conn, run func(pgx.Tx) error) error {
+	return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL ROLE NONE"}, run)
 }

@@ -63,7 +63,8 @@ func verifyKeys(ctx context.Context, transaction pgx.Tx, format int) error {
 	err := transaction.QueryRow(ctx, `SELECT coalesce(string_agg(format('%s (%s)', name, columns), ', '), '')
 		FROM unnest($1::text[], $2::text[]) k (name, columns) WHERE NOT EXISTS (
 			SELECT FROM pg_index WHERE indrelid = to_regclass(name) AND indisunique AND indisvalid AND columns = (
-				SELECT string_agg(pg_get_indexdef(indexrelid, n, true), ', ' ORDER BY n) FROM generate_series(1, indnkeyatts) n))`,
+				SELECT string_agg(coalesce(attname, ''), ', ' ORDER BY n) FROM generate_series(0, indnkeyatts - 1) n
+					LEFT JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[n]))`,
 		tableNames, columns).Scan(&missing)
 	if err == nil && missing != "" {
 		return fmt.Errorf("%w: there is no unique index on %s", errIncompleteTables, missing)

@@ -198,6 +198,38 @@ func TestStandbyEndsTheSessionOfAFeedThatIsCutOffInACopy(t *testing.T) {
 	db.requireSales(70)
 }
 
+func TestStandbyWithADefaultRoleEndsAStalledSession(t *testing.T) {
+	db := startDatabase(t)
+	db.runScript(`CREATE ROLE owner; CREATE USER feed IN ROLE owner; ALTER SCHEMA public OWNER TO owner;
+		ALTER ROLE feed SET role = owner`)
+	db.URL = strings.Replace(db.URL, "postgres@", "feed@", 1)
+	standby := db.loadPage(100)
+	db.startCopy(beginStatement)
+	standby.stallTimeout = 0
+	requireNoError(t, retryPage(t, standby, 70))
+	db.requireSales(70)
+}
+
+func TestPagesAreAppliedUnderQuotedIdentifiers(t *testing.T) {
+	db := startDatabase(t, "quote_all_identifiers=on")
+	requireNoError(t, retryPage(t, db.loadPage(100), 70))
+	db.requireSales(70)
+}
+
+// A pooler in transaction mode gives the connection, with its named statements, to the next client.
+func TestFeedLeavesNoNamedStatement(t *testing.T) {
+	db := startDatabase(t)
+	destination := db.loadPage(100)
+	requireNoError(t, destination.ApplyPage(t.Context(), buildPage(2, 70)))
+	var statementCount int
+	requireNoError(t, destination.connection.QueryRow(t.Context(), "SELECT count(*) FROM pg_prepared_statements",
+		pgx.QueryExecModeSimpleProtocol).Scan(&statementCount))
+	if statementCount != 0 {
+		t.Errorf("the connection has %d named statements, expected 0", statementCount)
+	}
+	db.requireSales(70)
+}
+
 func TestLockOfAnotherProgramIsReportedAndKept(t *testing.T) {
 	db := startDatabase(t)
 	destination := db.loadPage(100)
