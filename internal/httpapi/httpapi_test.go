@@ -100,6 +100,30 @@ func TestServeFinishesActiveRequestAtShutdown(t *testing.T) {
 	}
 }
 
+func TestServeForbidsCachingUnlessAHandlerAllowsIt(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	mux := httpapi.NewMux(func() error { return nil }, prometheus.NewRegistry())
+	mux.HandleFunc("GET /totals", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /tagged", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Cache-Control", "private")
+	})
+	go func() { _ = httpapi.Serve(t.Context(), listener, mux, slog.Default()) }()
+	for path, expected := range map[string]string{"/totals": "no-store", "/absent": "no-store", "/tagged": "private"} {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+listener.Addr().String()+path, nil)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = response.Body.Close()
+		if actual := strings.Join(response.Header.Values("Cache-Control"), ", "); actual != expected {
+			t.Errorf("%s has Cache-Control %q, expected %q", path, actual, expected)
+		}
+	}
+}
+
 type closeNotifier struct {
 	net.Listener
 	isClosed chan struct{}

@@ -83,13 +83,21 @@ func exitOnPanic(next http.Handler) http.Handler {
 	})
 }
 
+// forbidCaching keeps a proxy from giving one caller's reply to another. A handler can replace the header.
+func forbidCaching(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Cache-Control", "no-store")
+		next.ServeHTTP(writer, request)
+	})
+}
+
 // Serve serves handler on listener until ctx is cancelled, then gives active requests 5 seconds to finish.
 // It returns nil after such a shutdown. A panic in handler ends the process.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	limited := &limitedListener{Listener: listener, logger: logger}
 	server := &http.Server{
 		ConnState:         limited.trackState,
-		Handler:           exitOnPanic(handler),
+		Handler:           exitOnPanic(forbidCaching(handler)),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
 		WriteTimeout:      ResponseTimeout,

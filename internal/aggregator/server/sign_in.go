@@ -29,7 +29,6 @@ func (h *handler) decodeSignInRequest(
 	if settings == nil {
 		return nil, refusal.New(refusal.NotFound, "the chain file has no sign_in section")
 	}
-	writer.Header().Set("Cache-Control", "no-store")
 	return settings, nil
 }
 
