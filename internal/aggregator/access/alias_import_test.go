@@ -43,7 +43,7 @@ func TestRevocationCoversTheSubjectsOfTheAuditLog(t *testing.T) {
 	}
 	p.expectAccess("her token without a name", p.signToken(nil), false)
 	p.expectAccess("another user's token", p.signToken(claims{"sub": "ann"}), true)
-	p.expectAccess("an unknown user's token without iat", p.signToken(claims{"sub": "job", "iat": nil}), true)
+	p.expectAccess("an unknown user's token", p.signToken(claims{"sub": "job"}), true)
 }
 
 // countingNode counts the exchanges of a table, each of which reads the catalog once.

@@ -22,12 +22,6 @@ func TestRevocationByAnEarlierReleaseOutlastsTheUserData(t *testing.T) {
 	p := checkRevocationAcrossLoss(t, func([]string) []string { return nil })
 	laterTime := time.Now().Add(time.Minute).Unix()
 	p.expectAccess("a later token", p.signToken(claims{"sub": "other", "iat": laterTime}), true)
-	p.expectAccess("a token without iat", p.signToken(claims{"iat": nil}), false)
-
-	revised := *p.catalog
-	revised.RevokedUsers = []chain.UserRevocation{{User: "Mia@example.com", Time: time.Now().AddDate(0, 0, -8)}}
-	p.catalog = &revised
-	p.expectAccess("a token without iat, 8 days later", p.signToken(claims{"sub": "other", "iat": nil}), true)
 }
 
 // checkRevocationAcrossLoss revokes a name, and what selectRevoked returns for its subjects.

@@ -27,8 +27,9 @@ type Principal struct {
 	denial error
 	// revokedNames has the digest of each name that was revoked after the token of User was issued.
 	revokedNames []string
-	// hasUnlistedRevocation is set if one of revokedNames was last revoked without chain.ListedSubjects.
-	hasUnlistedRevocation bool
+	// canBeRevoked is set if the token can belong to one of revokedNames under a subject that no alias links with it:
+	// that name was last revoked without chain.ListedSubjects, or User.IsUnlinked is set.
+	canBeRevoked bool
 }
 
 // IsOperator reports whether the token is the operator's.

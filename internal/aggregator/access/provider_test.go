@@ -4,12 +4,14 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,8 +36,9 @@ type mockProvider struct {
 	catalog *chain.Catalog
 	key     *rsa.PrivateKey
 	// replyToCode serves the token endpoint.
-	replyToCode atomic.Pointer[http.HandlerFunc]
-	connections sync.Map // By *mutableConnection.
+	replyToCode  atomic.Pointer[http.HandlerFunc]
+	subjectTypes []string
+	connections  sync.Map // By *mutableConnection.
 }
 
 // mutableConnection discards its writes once isMuted is set, like a path whose NAT has lost its state.
@@ -85,7 +88,8 @@ func startMockProvider(t *testing.T, clientSecret string, authMethods ...string)
 		_ = json.NewEncoder(writer).Encode(claims{
 			"issuer": issuer, "authorization_endpoint": issuer, "token_endpoint": issuer, "jwks_uri": issuer,
 			"end_session_endpoint": issuer, "token_endpoint_auth_methods_supported": authMethods,
-			"keys": []jose.JSONWebKey{{Key: p.key.Public()}},
+			"subject_types_supported": p.subjectTypes,
+			"keys":                    []jose.JSONWebKey{{Key: p.key.Public()}},
 		})
 	}))
 	server.Listener, server.EnableHTTP2 = providerListener{server.Listener, p}, true
@@ -232,4 +236,32 @@ func TestSignInUsesNoSilentConnection(t *testing.T) {
 	}
 	_, err = p.signIn(acceptCode)
 	p.requireNoError(err)
+}
+
+func TestTokenWithoutAnIssueTimeIsRefused(t *testing.T) {
+	p := startMockProvider(t, "")
+	token := p.signToken(claims{"iat": nil, "exp": time.Now().AddDate(0, 0, 8).Unix()})
+	if _, err := p.tokens.Authenticate(t.Context(), token); !strings.Contains(fmt.Sprint(err), "no iat claim") {
+		t.Errorf("the error is %v, expected one that names the iat claim", err)
+	}
+	p.revokeUser("mia@example.com")
+	p.expectAccess("her token of 8 days without iat", token, false)
+}
+
+func TestRevocationEndsEarlierNamelessTokensOfAPairwiseProvider(t *testing.T) {
+	p := startMockProvider(t, "")
+	p.subjectTypes = []string{"pairwise"}
+	token := p.signToken(claims{"sub": "mia-at-the-api", "oid": "object-1"})
+	p.expectAccess("her access token", token, true)
+	p.revokeUser("mia@example.com", "mia", chain.ListedSubjects)
+	p.expectAccess("her access token after the revocation", token, false)
+	p.expectAccess("her token with the name", p.signToken(claims{"sub": "other", "email": "mia@example.com"}), false)
+	for name, overrides := range map[string]claims{
+		"a later token":             {"sub": "sam", "iat": time.Now().Add(time.Minute).Unix()},
+		"a token with another name": {"sub": "sam", "email": "sam@example.com"},
+		"a client's own token":      {"sub": "job", "client_id": "job"},
+		"an application's token":    {"sub": "object-2", "oid": "object-2"},
+	} {
+		p.expectAccess(name, p.signToken(overrides), true)
+	}
 }

@@ -82,16 +82,11 @@ func newUserPrincipal(index *tokenIndex, identity *signin.Identity) *Principal {
 		})
 	}
 	for _, revoked := range revocations {
-		revocationTime := time.Unix(0, revoked.UnixNanoseconds)
-		if revoked.Digest == listedDigest || identity.IssueTime.After(revocationTime) {
+		if revoked.Digest == listedDigest || identity.IssueTime.After(time.Unix(0, revoked.UnixNanoseconds)) {
 			continue
 		}
 		principal.revokedNames = append(principal.revokedNames, revoked.Digest)
-		// A token without iat precedes every revocation, so only its expiry can end the refusal of all users.
-		isPresumedLater := identity.IssueTime.IsZero() && identity.Expiry.Sub(revocationTime) > chain.MaxSessionLifetime
-		if !isPresumedLater && !hasListedSubjects(revoked) {
-			principal.hasUnlistedRevocation = true
-		}
+		principal.canBeRevoked = principal.canBeRevoked || identity.IsUnlinked || !hasListedSubjects(revoked)
 	}
 	isRevoked := func(digest string) bool { return slices.Contains(principal.revokedNames, digest) }
 	if slices.ContainsFunc(digestNames(catalog, identity.Subject, identity.Name, principal.Name), isRevoked) {
@@ -111,14 +106,8 @@ func newRevokedUserError(identity *signin.Identity) error {
 	return refusal.New(refusal.Unauthorized, "the operator has revoked the sign-in of user %q", identity.Name)
 }
 
-func newUnlistedSubjectsError(identity *signin.Identity) error {
-	if identity.IssueTime.IsZero() {
-		return refusal.New(refusal.Unauthorized, "the token has no iat claim, so it may be older than the revocation of "+
-			"a user whose subjects are unknown; ask the operator to repeat that storesum cluster revoke-user")
-	}
-	return refusal.New(refusal.Unauthorized,
-		"the token is older than the revocation of a user whose subjects are unknown; sign in again")
-}
+var errPossiblyRevoked = refusal.New(refusal.Unauthorized,
+	"the token is older than the revocation of a user whose subjects are unknown; sign in again, or get a new token")
 
 // checkUser applies what can change under one chain revision: sign-outs, and the other names of the subject. If
 // the catalog lacks the subjects of a revoked name, any earlier token can be one of theirs: an alias shows only one.
@@ -127,8 +116,8 @@ func (a *Authenticator) checkUser(principal *Principal) error {
 	switch {
 	case isRevoked:
 		return newRevokedUserError(principal.User)
-	case principal.hasUnlistedRevocation:
-		return cmp.Or(err, newUnlistedSubjectsError(principal.User))
+	case principal.canBeRevoked:
+		return cmp.Or(err, errPossiblyRevoked)
 	case principal.User.SessionID != "":
 		return cmp.Or(a.SignIn.CheckSession(principal.User.SessionID), err)
 	}

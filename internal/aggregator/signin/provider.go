@@ -41,6 +41,8 @@ type Identity struct {
 	Expiry    time.Time `json:"expires"`
 	// SessionID is empty for an access token of the provider.
 	SessionID string `json:"session"`
+	// IsUnlinked is set if the token has no name, and the user can have another subject in her other tokens.
+	IsUnlinked bool `json:"is_unlinked,omitempty"`
 }
 
 // Service is safe for concurrent use.
@@ -140,6 +142,8 @@ func (s *Service) verifyProviderToken(
 	switch {
 	case err == nil && verified.Subject == "":
 		err = errors.New("it has no sub claim")
+	case err == nil && verified.IssuedAt.IsZero():
+		err = errors.New("it has no iat claim, without which no revocation can apply to it")
 	case err == nil:
 		err = verified.Claims(&claims)
 	case strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys"): // The library wraps no cause.
@@ -151,8 +155,19 @@ func (s *Service) verifyProviderToken(
 	name, _ := claims[cmp.Or(settings.NameClaim, "email")].(string)
 	return &Identity{
 		Subject: verified.Subject, Name: cmp.Or(name, verified.Subject), Groups: listGroups(settings, claims),
-		IssueTime: verified.IssuedAt, Expiry: verified.Expiry,
+		IssueTime: verified.IssuedAt, Expiry: verified.Expiry, IsUnlinked: name == "" && p.canBePairwise(verified.Subject, claims),
 	}, verified, nil
+}
+
+// canBePairwise reports whether subject can differ between the clients of one user. That of a token which a client has
+// obtained for itself is the client's id or, under Microsoft Entra ID, its object id.
+func (p *provider) canBePairwise(subject string, claims map[string]any) bool {
+	var metadata struct {
+		SubjectTypes []string `json:"subject_types_supported"`
+	}
+	_ = p.Claims(&metadata) // A malformed list counts as absent.
+	return slices.Contains(metadata.SubjectTypes, "pairwise") &&
+		!slices.ContainsFunc([]string{"client_id", "azp", "oid"}, func(key string) bool { return claims[key] == any(subject) })
 }
 
 // listGroups returns the groups of settings that the claim has, as a list or as one string.
