@@ -48,25 +48,29 @@ func addGatewayFlags(command *cobra.Command, access *inspect.Access) {
 		"one store's bundle directory, to use instead of --chain-dir at that store")
 }
 
-// followRevision updates an output directory that lacks revision, which another copy of it has committed. The next
-// command then sends no token to a node that the revision has revoked. The update sends the operator token to the
-// directory's aggregators, so a command that does not otherwise use that token only warns.
-func followRevision(ctx context.Context, access *inspect.Access, revision uint64) {
-	if len(access.AggregatorAddresses) > 0 || !bundle.IsOutputDirectory(access.Directory) {
-		return
+// followRevision keeps the next command from sending a token to a node that revision has revoked, if the directory
+// lacks that revision. An update of the whole directory sends the operator token, so only a command that already uses
+// that token tries it. It returns an error only for a revocation that it has learned and cannot save.
+func followRevision(ctx context.Context, access *inspect.Access, revision uint64) error {
+	if len(access.AggregatorAddresses) > 0 {
+		return nil
 	}
+	usesOperatorToken := access.TokenFileName == bundle.OperatorTokenFile && access.TokenPath == "" && access.Token == ""
 	cached, err := catalogfile.ReadShared(filepath.Join(access.Directory, catalogfile.FileName))
-	if err != nil || cached.Revision >= revision {
-		return
+	if isCurrent := err != nil || cached.Revision >= revision; isCurrent {
+		return nil
 	}
-	err = errors.New("run storesum status there, with its own token files")
-	if access.TokenFileName == bundle.OperatorTokenFile && access.TokenPath == "" && access.Token == "" {
-		err = refreshOutputDirectory(ctx, access.Directory)
+	if usesOperatorToken && bundle.IsOutputDirectory(access.Directory) {
+		if err := refreshOutputDirectory(ctx, access.Directory); err != nil {
+			fmt.Fprintf(os.Stderr, "storesum: warning: %s lacks chain revision %d: %v\n", access.Directory, revision, err)
+		}
 	}
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "storesum: warning: %s lacks chain revision %d, and so any revocation in it: %v\n",
-			access.Directory, revision, err)
+	err = access.LearnRevocations(ctx, revision)
+	if errors.Is(err, inspect.ErrNoRevocationList) { // The next command asks again.
+		fmt.Fprintf(os.Stderr, "storesum: warning: %s lacks chain revision %d: %v\n", access.Directory, revision, err)
+		return nil
 	}
+	return err
 }
 
 func refreshOutputDirectory(ctx context.Context, directory string) error {

@@ -80,7 +80,7 @@ func addQueryCommand(
 	rootCommand.AddCommand(command)
 }
 
-func runQuery(ctx context.Context, analyst *client.Analyst, options *queryOptions) error {
+func runQuery(ctx context.Context, analyst *client.Analyst, options *queryOptions) (err error) {
 	format, err := options.selectRawFormat()
 	if err != nil {
 		return err
@@ -93,7 +93,7 @@ func runQuery(ctx context.Context, analyst *client.Analyst, options *queryOption
 	if err != nil {
 		return fmt.Errorf("query: %w", err)
 	}
-	defer followRevision(ctx, options.access, result.ChainRevision)
+	defer func() { err = errors.Join(err, followRevision(ctx, options.access, result.ChainRevision)) }()
 	if err := options.writeResult(format, result); err != nil {
 		return err
 	}

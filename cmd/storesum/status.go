@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -26,7 +27,7 @@ func init() {
 	includeAllStores := command.Flags().Bool("stores", false, "list every store, not only the first with a problem")
 	timeout := command.Flags().Duration("timeout", 5*time.Second, "time limit for each node")
 
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		nodes, err := access.OpenNodes(access.StoreBundle == "" || len(access.AggregatorAddresses) > 0, *timeout)
 		if err != nil {
 			return err
@@ -43,7 +44,7 @@ func init() {
 		}
 		report, table := nodes.GetStatus(command.Context()), command.OutOrStdout()
 		report.ChainRevision = catalog.Revision
-		defer followRevision(command.Context(), access, report.FindNewestRevision())
+		defer func() { err = errors.Join(err, followRevision(command.Context(), access, report.FindNewestRevision())) }()
 		if *isJSON {
 			table = io.Discard
 			err = printIndentedJSON(command, report)

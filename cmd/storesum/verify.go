@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -30,7 +31,7 @@ func init() {
 	timeout := flags.Duration("timeout", time.Minute, "time limit for each request")
 	backupPath := flags.String("backup", "", "require at least the versions of this backup, or of a directory's newest")
 
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		nodes, err := access.OpenNodes(true, *timeout)
 		if err != nil {
 			return err
@@ -55,7 +56,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		defer followRevision(command.Context(), access, report.NewestRevision)
+		defer func() { err = errors.Join(err, followRevision(command.Context(), access, report.NewestRevision)) }()
 		if *isJSON {
 			err = printIndentedJSON(command, report)
 		} else {

@@ -73,6 +73,7 @@ func listScopedRequests() map[string][]scopedRequest {
 		"GET /v1/store-lists":             {{"?id=list:0123456789abcdef", "", 200, `"lists":[]`}},
 		"POST /v1/store-lists":            {{"", hiddenList, 400, "not the id"}},
 		"POST /v1/store-lists/delete":     {{"", `{"id":"list:0123456789abcdef"}`, 403, "only its owner"}},
+		"GET /v1/revocations":             {{"", "", 200, `"revoked_serials":[]`}},
 		"GET /v1/sign-in":                 {{"", "", 200, `"is_enabled":false`}},
 		"POST /v1/sign-in/start":          {{"", "{}", 404, "no sign_in"}},
 		"POST /v1/sign-in/finish":         {{"", "{}", 404, "no sign_in"}},
@@ -171,7 +172,7 @@ func TestTokenExpires(t *testing.T) {
 	valid := f.runCommand(0, "cluster add-token auditor --expires 1h")
 	time.Sleep(2 * time.Second)
 	for _, pattern := range server.ListPatterns() {
-		if strings.Contains(pattern, "/v1/sign-in") { // It takes no token.
+		if strings.Contains(pattern, "/v1/sign-in") || pattern == "GET /v1/revocations" { // It takes no token.
 			continue
 		}
 		reply, _ := f.sendRequest(expiring, pattern, "", http.StatusUnauthorized)

@@ -248,6 +248,15 @@ paths:
         "404": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
+  /v1/revocations:
+    get:
+      operationId: getRevocations
+      summary: List the revoked certificates
+      security: []
+      responses:
+        "200":
+          description: The serial numbers, as of this node's chain revision.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocations"}}}
   /v1/sign-in:
     get:
       operationId: getSignInStatus
@@ -1182,6 +1191,12 @@ components:
               is_own: {type: boolean}
         unknown_ids: {type: array, items: {type: string}, description: Requested ids that are neither saved nor deleted.}
         owner_key: {type: string, description: Identifies the caller as an owner.}
+    Revocations:
+      type: object
+      required: [chain_revision, revoked_serials]
+      properties:
+        chain_revision: {type: integer, format: int64}
+        revoked_serials: {type: array, items: {type: string}}
     SignInStatus: {type: object, required: [is_enabled], properties: {is_enabled: {type: boolean}}}
     SignInRequest: {type: object, required: [redirect_uri], properties: {redirect_uri: {type: string}}}
     SignInAttempt:

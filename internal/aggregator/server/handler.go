@@ -130,6 +130,7 @@ func (h *handler) listRoutes() []route {
 		{"GET /v1/store-lists", permitAnalyst, h.admitRequests(h.serveStoreLists)},
 		{"POST /v1/store-lists", permitAnalyst, h.admitRequests(h.saveStoreList)},
 		{"POST /v1/store-lists/delete", permitAnalyst, h.admitRequests(h.deleteStoreList)},
+		{"GET " + catalogapi.RevocationsPath, permitAnyone, h.serveRevocations},
 		{"GET /v1/sign-in", permitAnyone, h.serveSignInStatus},
 		{"POST /v1/sign-in/start", permitAnyone, h.startSignIn},
 		{"POST /v1/sign-in/finish", permitAnyone, h.finishSignIn},

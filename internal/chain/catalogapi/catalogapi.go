@@ -77,3 +77,12 @@ func (s *State) BuildContent(cached *signed.Snapshot, key *ecdsa.PublicKey) (con
 	content.Catalog.Revision, content.Catalog.Placement = s.Revision, s.Placement
 	return content, content.Catalog.Validate()
 }
+
+// RevocationsPath takes no token, so that a client can ask a node that may itself be revoked.
+const RevocationsPath = "/v1/revocations"
+
+// Revocations lists the revoked certificates as of a chain revision.
+type Revocations struct {
+	Revision uint64   `json:"chain_revision"`
+	Serials  []string `json:"revoked_serials"`
+}

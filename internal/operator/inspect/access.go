@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,11 +79,7 @@ func (a *Access) resolveAggregators() (addresses []string, token string, options
 			return nil, "", nil, fmt.Errorf("no aggregator address, since %s has no %s: "+
 				"set --chain-dir to the output directory of storesum init, or set --aggregator", a.Directory, catalogfile.FileName)
 		}
-		for _, aggregator := range catalog.Aggregators {
-			if !aggregator.Lost {
-				addresses = append(addresses, aggregator.HTTPAddress)
-			}
-		}
+		addresses = listAddresses(catalog)
 	}
 	if token == "" || a.TokenPath != "" {
 		token, err = bundle.ReadToken(cmp.Or(a.TokenPath, filepath.Join(a.Directory, a.TokenFileName)))
@@ -92,6 +89,15 @@ func (a *Access) resolveAggregators() (addresses []string, token string, options
 	}
 	config, err := a.loadTLS(catalog)
 	return addresses, token, []client.Option{client.WithTLS(config)}, err
+}
+
+func listAddresses(catalog *chain.Catalog) (addresses []string) {
+	for _, aggregator := range catalog.Aggregators {
+		if !aggregator.Lost {
+			addresses = append(addresses, aggregator.HTTPAddress)
+		}
+	}
+	return addresses
 }
 
 // ReadCatalog returns the catalog in Directory. It is empty if there is none, or if StoreBundle replaces Directory.
@@ -116,7 +122,9 @@ func (a *Access) loadTLS(catalog *chain.Catalog) (*tls.Config, error) {
 	if a.CAPath == "" && errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return bundle.BuildHTTPClientTLS(roots, catalog.RevokedSerials), err
+	learned, learnedError := a.readLearnedRevocations()
+	return bundle.BuildHTTPClientTLS(roots, slices.Concat(catalog.RevokedSerials, learned.Serials)),
+		cmp.Or(err, learnedError)
 }
 
 func (a *Access) openStores() (stores []Store, err error) {
