@@ -2,7 +2,8 @@
 shopper_id: loyalty
 # A refund has the Transaction ID of its sale, so the time is part of the id.
 receipt_scope: time
-# Set these three for your chain. Square writes times in the zone of its "Time Zone" column.
+# Set these three for your chain. Square writes times in the zone of its "Time Zone" column, which needs time_zone
+# unless it is the store's.
 stores: {Main Street: S0001}
 categories: {}
 # time_zone: America/New_York

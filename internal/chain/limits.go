@@ -12,7 +12,7 @@ const (
 	// MinShoppersFloor is the default and the lowest value of privacy.min_shoppers.
 	MinShoppersFloor = 10
 
-	defaultCurrencyDecimals = 2
+	DefaultCurrencyDecimals = 2
 	defaultLateWindowHours  = 6
 
 	maxIDBytes         = 128

@@ -94,7 +94,7 @@ func TestPOSLogReturnLinkInTheHeader(t *testing.T) {
 
 func TestReadableDateOfAnUnreadableTimeIsAGap(t *testing.T) {
 	newTestStore(t, testCatalog).checkImport("0 2027-01-04 2027-01-07", "time of day", readSample("cases/till.yaml"),
-		tillHeader+"1,1,2027-01-04 10.05.09,,milk,1,3.00,sale\n")
+		tillHeader+"1,1,2027-01-04 10-05-09,,milk,1,3.00,sale\n")
 }
 
 func TestRowWithoutANumberRejectsItsInterleavedReceipt(t *testing.T) {

@@ -21,10 +21,10 @@ func (s *testStore) sendMilkSale(units, amountCents int64) {
 	}
 }
 
-func TestCountAndWeightThatAnEarlierReleaseRecordedIsADuplicate(t *testing.T) {
+func TestCountAndWeightThatAnEarlierReleaseMisreadIsAConflict(t *testing.T) {
 	content := formatTransaction(1, "", "", formatItem("Sale", "milk", "5.00", countAndWeight))
 	for recordedUnits, expected := range map[int64][2]string{
-		1: {"500", "keep the units"}, 3: {"500", ""}, 2: {"500 2027-01-04", "already recorded"},
+		1: {"500 2027-01-04", "already recorded"}, 3: {"500", ""},
 	} {
 		s := newTestStore(t, testCatalog)
 		s.sendMilkSale(recordedUnits, 500)

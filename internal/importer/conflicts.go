@@ -31,11 +31,6 @@ func (p *importPlan) addMatched(e *receipt.Entry, recorded *recordedReceipt) {
 		p.rejectConflict(e, recorded, remedyChanged)
 	case recorded.hasTotals(totals):
 		p.duplicates = append(p.duplicates, e)
-	case recorded.hasTotals(e.ListEarlierTotals()):
-		p.duplicates = append(p.duplicates, e)
-		if !slices.Contains(p.report.Warnings, warningEarlierUnits) {
-			p.report.Warnings = append(p.report.Warnings, warningEarlierUnits)
-		}
 	// A later export can add a return to a recorded receipt.
 	case recorded.time.Unix() == e.Time.Unix() &&
 		slices.Equal(recorded.parts, totals[:min(len(recorded.parts), len(totals))]):
@@ -46,8 +41,6 @@ func (p *importPlan) addMatched(e *receipt.Entry, recorded *recordedReceipt) {
 		p.rejectConflict(e, recorded, remedyChanged)
 	}
 }
-
-const warningEarlierUnits = "receipts that an earlier release recorded keep the units of each item's last Quantity"
 
 // hasOtherOriginal reports whether a part of e names an original that no recorded part with its amount does.
 func (p *importPlan) hasOtherOriginal(e *receipt.Entry, recorded *recordedReceipt) bool {

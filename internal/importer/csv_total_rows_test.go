@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -36,4 +37,27 @@ func TestRowWithTheSumOfThePreviousRowsIsRejected(t *testing.T) {
 	s.checkImport("1000", "", mapping+"rules: [{when: {item: Umsatz.*}, type: ignore}]", content)
 	checkFiles(t, "{1000 10 0 0 5}", "", mapping, flagHeader+formatBlock(10, ",,,,milk,5,5.00,,Milk\n"))
 	checkFiles(t, "{900 6 0 0 5}", "", mapping, flagHeader+formatBlock(10, ",,,,,1,4.00,,Candle\n"))
+}
+
+func TestReceiptsTotalRowIsRejectedUnderAnyLabel(t *testing.T) {
+	mapping := readSample("cases/till.yaml") + "  item: Extra\n"
+	formatReceipts := func(rows string) string {
+		return flagHeader + expandRows(rows+strings.ReplaceAll(rows, "A:", "B:")+strings.ReplaceAll(rows, "A:", "C:"))
+	}
+	const items = "A:milk,1,10.00,,Milk|A:bread,1,5.00,,Bread|"
+	for _, rows := range []string{
+		items + "A:,2,15.00,,LABEL|", "A:LABEL,2,15.00,,LABEL|" + items, items + "A:,1,1.20,tax,VAT|A:,2,16.20,,LABEL|",
+		items + "A:,2,15.00,,LABEL|A:,2,15.00,,LABEL due|",
+	} {
+		for _, label := range []string{"Transaction Total", "Te betalen"} {
+			content := strings.ReplaceAll(formatReceipts(rows), "LABEL", label)
+			checkFiles(t, noTotals, "add a rule of type ignore", mapping, content)
+			checkFiles(t, "{4500 6 0 0 3}", "", mapping+"rules: [{when: {item: "+label+".*}, type: ignore}]", content)
+		}
+	}
+	checkFiles(t, noTotals, "a total or an item", mapping, formatReceipts("A:milk,1,3.00,,Milk|A:,1,3.00,,Te betalen|"))
+	checkFiles(t, noTotals, "a total or an item", mapping, formatReceipts(items+"A:,2,16.20,,** Ticket total **|"))
+	// An item that equals the sum by chance.
+	checkFiles(t, "{3700 5 0 0 3}", "", mapping,
+		flagHeader+expandRows(items+"A:,1,15.00,,Candle|B:milk,1,3.00,,Milk|C:,1,4.00,,Candle|"))
 }

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -38,4 +39,23 @@ func TestNamedCurrencyIsNeverExactInAChainWithoutOne(t *testing.T) {
 		withTotals.checkImport("300", "a currency that the chain file does not name", till)
 		s.checkExactness("2027-01-04", false)
 	}
+}
+
+func TestMajorUnitsNeedStatedDecimalsOfAYenChain(t *testing.T) {
+	catalog, mapping := *testCatalog, readSample("cases/till.yaml")
+	catalog.Currency = "JPY" // As 0.6.0 compiled it without currency_decimals.
+	checkRead := func(expectedTotals, expectedMessage, mappingText, content string) {
+		t.Helper()
+		s := &testStore{T: t, catalog: &catalog, directory: t.TempDir()}
+		result, err := s.readFiles(mappingText, content)
+		totals, messages := runDryRun(t, result, err)
+		checkOutcome(t, mappingText, totals, messages, expectedTotals, expectedMessage)
+	}
+	content := expandRows("H|A:milk,1,250,sale|")
+	checkRead("refused", "currency_decimals", mapping, content)
+	checkRead("refused", "currency_decimals", mapping, formatTransaction(1, "", "", formatItem("Sale", "milk", "250", "")))
+	checkRead("{250 1 0 0 1}", "", strings.Replace(mapping, "amount:", "amount_cents:", 1), content)
+	checkRead("{25000 1 0 0 1}", "", mapping+"currency_decimals: 2", content)
+	catalog.CurrencyDecimals = new(0)
+	checkRead("{250 1 0 0 1}", "", mapping, content)
 }

@@ -37,8 +37,8 @@ func TestSmallOverlapOfATillWithEqualRowsCountsOnce(t *testing.T) {
 
 // The total equals an item without a category.
 func TestReceiptTotalWithAnUnknownLabelIsNoItem(t *testing.T) {
-	checkUndecidable(t, "500,0,1", "sales_cents is 1000, expected 500", readFirstRowMapping(),
-		flagHeader+expandRows("A:milk,1,3.00,,Milk|,,,,bread,1,2.00,,Bread|,,,,,2,5.00,,Zu zahlen|"))
+	checkUndecidable(t, "300,0,1", "sales_cents is 600, expected 300", readFirstRowMapping(),
+		flagHeader+expandRows("A:milk,1,3.00,,Milk|,,,,,1,3.00,,Zu zahlen|"))
 }
 
 // The first file equals a zero-rated sale.

@@ -130,7 +130,4 @@ func (i *Import) addSource(s *receipt.Source) {
 			i.report.OtherStores = append(i.report.OtherStores, value)
 		}
 	}
-	for _, warning := range s.Warnings {
-		i.report.Warnings = append(i.report.Warnings, s.Path+": "+warning)
-	}
 }

@@ -2,6 +2,7 @@ package chainfile
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -105,6 +106,26 @@ func TestCurrencyDecimalsDefaultToTwoAndCanBeZero(t *testing.T) {
 	}
 	_, err := compileText(exampleFile+"\ncurrency_decimals: 4", nil)
 	expectError(t, err, "currency_decimals")
+}
+
+// The codes are those of ISO 4217 whose minor unit has 0 or 3 digits.
+func TestCurrencyWithoutTwoDecimalsRequiresCurrencyDecimals(t *testing.T) {
+	for code := range strings.FieldsSeq("BIF CLP DJF GNF ISK jpy KMF KRW PYG RWF UGX VND VUV XAF XOF XPF " +
+		"BHD IQD JOD KWD LYD OMR TND") {
+		_, err := compileText(exampleFile+"\ncurrency: "+code, nil)
+		expectError(t, err, "currency_decimals is required")
+	}
+	earlier := mustCompile(t, exampleFile+"\ncurrency: EUR", nil)
+	earlier.Currency = "JPY" // As 0.6.0 compiled it without the key.
+	_, err := compileText(exampleFile+"\ncurrency: JPY", earlier)
+	expectError(t, err, "currency_decimals is required")
+	for _, expected := range []int{0, 2} {
+		next := mustCompile(t, fmt.Sprintf("%s\ncurrency: JPY\ncurrency_decimals: %d", exampleFile, expected), earlier)
+		if next.GetCurrencyDecimals() != expected || next.Revision != earlier.Revision+1 {
+			t.Errorf("revision %d has %d decimals, expected a new one with %d",
+				next.Revision, next.GetCurrencyDecimals(), expected)
+		}
+	}
 }
 
 func TestReorderedFileKeepsRevision(t *testing.T) {

@@ -179,6 +179,11 @@ func (v *validator) checkSettings() {
 	}
 	if f.CurrencyDecimals != nil {
 		v.checkInteger(keyPath{"currency_decimals"}, *f.CurrencyDecimals, 0, chain.MaxCurrencyDecimals)
+	} else if usualCount := chain.GetUsualDecimals(f.Currency); usualCount != chain.DefaultCurrencyDecimals {
+		// A default would change the meaning of the amounts that a chain has stored.
+		v.reportProblem(keyPath{"currency"}, "%s usually has %d decimals, so currency_decimals is required: set it to the "+
+			"decimals of the amounts that the tills post. A chain that ran without it has imported and shown amounts with %d",
+			f.Currency, usualCount, chain.DefaultCurrencyDecimals)
 	}
 	if f.LateWindowHours != nil {
 		v.checkInteger(keyPath{"late_window_hours"}, *f.LateWindowHours,

@@ -3,6 +3,7 @@ package csvfile
 // A journal is read in windows, and a convention of its till can be proven far before the row that depends on it.
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/storesum/storesum/internal/importer/mapping"
@@ -12,6 +13,7 @@ import (
 // conventionProofs has what the rules that need the whole file look for in a receipt.
 var conventionProofs = []func(c *csvReceipt) bool{
 	func(c *csvReceipt) bool { return c.showsEqualRows },
+	func(c *csvReceipt) bool { return !c.hasSumLine && len(c.Lines) > 1 },
 	func(c *csvReceipt) bool { return c.GetReturnSign() < 0 },
 	func(c *csvReceipt) bool { return c.getPlainSign(mapping.KindDiscount) < 0 },
 	func(c *csvReceipt) bool { return c.getPlainSign(mapping.KindDiscount) > 0 },
@@ -38,9 +40,8 @@ func (r *csvReader) listEvidenceLines() (fileLines []int) {
 			fileLines = append(fileLines, r.export.receipts[index].FileLines[0])
 		}
 	}
-	if separator, _ := r.getAgreedSeparator(); separator != "" && r.separatorProofLine > 0 {
-		fileLines = append(fileLines, r.separatorProofLine)
-	}
+	fileLines = append(fileLines, r.separators.listProofLines()...)
+	fileLines = append(fileLines, slices.Sorted(maps.Values(r.getDiscountSigns()))...)
 	return fileLines
 }
 

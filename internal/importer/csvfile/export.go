@@ -43,6 +43,8 @@ type csvReceipt struct {
 	firstRowType string
 	// showsEqualRows is set if it has equal rows that no overlap of exports explains.
 	showsEqualRows bool
+	// hasSumLine is set if one of its rows can be its total.
+	hasSumLine bool
 }
 
 // extendTimes makes the receipt include a row at instant. plainInstant is instant without the mapping's time_zone.
@@ -159,7 +161,9 @@ func (r *csvReader) finishExport() {
 	e.joinPages()
 	e.rejectReusedNumbers(r.Mapping.ReceiptScope == mapping.ScopeLaneDay, r.HasExactNumber)
 	e.resolveRepeatedRows(r.Mapping, r.IsJournal)
+	r.rejectReceiptTotalRows()
 	isEmptyTypeAmbiguous := r.isEmptyTypeAmbiguous()
+	hasTypes := r.names[mapping.ColumnType] != "" || r.Mapping.ReturnPrefix != ""
 	receipts := make([]*receipt.Receipt, len(e.receipts))
 	for index, c := range e.receipts {
 		receipts[index], c.LacksSeconds = &c.Receipt, !e.hasSeconds[c.section]
@@ -174,8 +178,8 @@ func (r *csvReader) finishExport() {
 		if r.Mapping.VoidStyle == mapping.VoidFlaggedRow { // A dropped row says nothing about returns.
 			c.OmitFlaggedLines()
 		}
-		c.SetError(c.MarkReturns(r.Mapping.Returns))
-		c.SetError(c.CheckReversals())
+		signError := c.MarkReturns(r.Mapping.Returns, hasTypes)
+		c.SetError(cmp.Or(c.CheckReversals(), signError))
 		if r.Mapping.Fractions == mapping.FractionsShare {
 			c.JoinShares()
 		}
@@ -199,10 +203,6 @@ func (r *csvReader) finishExport() {
 		c.SetError(c.refundCoupons())
 		c.SetError(c.CheckDiscountSign(discountSign))
 		c.SetError(c.checkRefundedAmount())
-		if r.Mapping.Returns == "" && c.SumKinds(mapping.KindSale) < 0 {
-			r.AddWarning("receipts with a negative total reduce sales and count as baskets; " +
-				"if they are refunds, set returns: negative_receipt in the mapping")
-		}
 	}
 	r.export = csvExport{}
 	r.AddReceipts(receipts, discountSign)

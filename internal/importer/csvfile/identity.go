@@ -17,6 +17,7 @@ type rowIdentity struct {
 	fields           [mapping.IdentityColumnCount]string
 	id, lane, number string
 	time, plainTime  time.Time
+	hasOffset        bool
 	// date is set if only the time of day is unreadable.
 	date cell.Day
 	err  error
@@ -83,6 +84,7 @@ func (r *csvReader) parseTime(identity *rowIdentity) (cell.Day, error) {
 		return 0, err
 	}
 	identity.time, identity.plainTime = r.ResolveTimestamp(parsed)
+	identity.hasOffset = parsed.HasOffset
 	if r.names[mapping.ColumnBusinessDate] == "" {
 		return cell.GetDay(identity.time), nil
 	}

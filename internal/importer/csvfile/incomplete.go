@@ -267,7 +267,7 @@ func (r *csvReader) checkLastRow() error {
 	}
 	lastIndex := len(t.lastRow) - 1
 	field, c := t.lastRow[lastIndex], mapping.Column(slices.Index(r.indexes[:], lastIndex))
-	fractionStart := strings.LastIndex(field, cmp.Or(r.getSeparator(), ".")) + 1
+	fractionStart := strings.LastIndex(field, cmp.Or(r.separators.getFirst(), ".")) + 1
 	hasAllDecimals := fractionStart > 0 && len(field)-fractionStart >= max(r.getAmountDecimals(), 2)
 	isOnlyShortRow := len(t.lastRow) < len(r.header) && t.areShortRowsUnusual()
 	isOnlyEmptyEnd := c >= 0 && field == "" && t.emptyEndCount == 1 && t.rowCount > 1

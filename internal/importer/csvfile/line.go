@@ -92,7 +92,7 @@ func (r *csvReader) parseCancelled() (bool, error) {
 	if parsed, err := mapping.ParseTimestamp("1970-01-01 "+text, r.parseDate); err == nil && parsed.Written.Unix() != 0 {
 		return true, nil
 	}
-	return false, fmt.Errorf("column %q has %.40q; expected a date, a time, true, false or nothing",
+	return false, fmt.Errorf("column %q has %.40q; expected a date, a time, true, false, nothing or a value of flags",
 		r.names[mapping.ColumnCancelled], text)
 }
 
@@ -158,11 +158,8 @@ func (r *csvReader) parseLine() (line receipt.TillLine, err error) {
 	return line, err
 }
 
-func (r *csvReader) setUnits(line *receipt.TillLine, quantity mapping.Decimal) (err error) {
-	isWeighed, isUnit := weightUnits[strings.ToLower(r.fields[mapping.ColumnWeighed])]
-	if !isUnit {
-		isWeighed, err = r.parseFlag(mapping.ColumnWeighed)
-	}
+func (r *csvReader) setUnits(line *receipt.TillLine, quantity mapping.Decimal) error {
+	isWeighed, err := r.parseFlag(mapping.ColumnWeighed)
 	line.Units = quantity.ToUnits(isWeighed)
 	if r.Mapping.Fractions == mapping.FractionsShare && quantity.Fraction != "" && !isWeighed {
 		hundredths, _ := quantity.RoundToMinorUnits(2)
@@ -194,11 +191,8 @@ func (r *csvReader) parseQuantityAndAmount(
 	if err != nil || r.fields[mapping.ColumnDiscount] == "" {
 		return quantity, amountCents, err
 	}
-	discountCents, err := r.parseAmount(mapping.ColumnDiscount)
-	if amountCents < 0 {
-		return quantity, amountCents + mapping.GetMagnitude(discountCents), err
-	}
-	return quantity, amountCents - mapping.GetMagnitude(discountCents), err
+	amountCents, err = r.applyLineDiscount(amountCents)
+	return quantity, amountCents, err
 }
 
 func (r *csvReader) parseLineTotal(quantity mapping.Decimal) (int64, error) {
@@ -233,38 +227,34 @@ func (r *csvReader) getAmountDecimals() int {
 	return r.DecimalCount
 }
 
-func (r *csvReader) parseDecimal(c mapping.Column) (mapping.Decimal, error) {
-	separator, err := r.selectSeparator(c)
-	if err != nil {
-		return mapping.Decimal{}, err
+// checkAmountDecimals fails for a file in major units while the size of the minor unit is in doubt.
+func (r *csvReader) checkAmountDecimals() error {
+	if r.names[mapping.ColumnAmountCents] != "" {
+		return nil
 	}
-	number, err := mapping.ParseDecimal(r.fields[c], separator)
+	return r.CheckDecimalCount()
+}
+
+func (r *csvReader) parseDecimal(c mapping.Column) (mapping.Decimal, error) {
+	decimalCount := r.getAmountDecimals()
+	if c == mapping.ColumnQuantity {
+		decimalCount = 0
+	}
+	separator := "."
+	text, err := mapping.ExpandExponent(r.fields[c], decimalCount)
+	if err == nil && text == "" {
+		text = r.fields[c]
+		separator, err = r.selectSeparator(c)
+	}
+	var number mapping.Decimal
+	if err == nil {
+		number, err = mapping.ParseDecimal(text, separator)
+	}
 	if err != nil {
 		return number, fmt.Errorf("%s %w", mapping.ColumnKeys[c], err)
 	}
 	r.rowCurrency = cmp.Or(number.Currency, r.rowCurrency)
 	return number, nil
-}
-
-// selectSeparator returns the decimal separator for a field, and refuses one that has two readings.
-func (r *csvReader) selectSeparator(c mapping.Column) (string, error) {
-	text := r.fields[c]
-	if strings.IndexByte(text, '.') < 0 && strings.IndexByte(text, ',') < 0 {
-		return ".", nil
-	}
-	if !mapping.IsAmbiguousNumber(text) {
-		return cmp.Or(r.getSeparator(), "."), nil
-	}
-	// Between commas, a point is a decimal point wherever three decimals are usual.
-	hasThreeDecimals := c == mapping.ColumnQuantity || r.getAmountDecimals() == 3
-	if r.getSeparator() != "," && r.reader.Comma == ',' && strings.Contains(text, ".") && hasThreeDecimals {
-		return ".", nil
-	}
-	if separator, isProven := r.getAgreedSeparator(); isProven || separator != "" && !strings.Contains(text, separator) {
-		return separator, nil
-	}
-	return "", fmt.Errorf("%s %.40q can have a decimal or a thousands separator; set decimal_separator in the mapping",
-		mapping.ColumnKeys[c], text)
 }
 
 func (r *csvReader) parseCategory() (string, error) {
@@ -283,13 +273,16 @@ func (r *csvReader) parseCategory() (string, error) {
 }
 
 func (r *csvReader) parseFlag(c mapping.Column) (bool, error) {
-	isSet, isKnown := mapping.ParseFlagValue(r.fields[c])
+	isSet, isKnown := r.Mapping.FindFlag(r.fields[c])
+	if !isKnown && c == mapping.ColumnWeighed {
+		isSet, isKnown = mapping.ParseUnit(r.fields[c])
+	}
 	if !isKnown {
-		return false, fmt.Errorf("column %q has %.40q; expected true or false", r.names[c], r.fields[c])
+		isSet, isKnown = mapping.ParseFlagValue(r.fields[c])
+	}
+	if !isKnown {
+		return false, fmt.Errorf("column %q has %.40q; expected true or false, or a value of the mapping's flags",
+			r.names[c], r.fields[c])
 	}
 	return isSet, nil
-}
-
-var weightUnits = map[string]bool{
-	"ea": false, "each": false, "lb": true, "lbs": true, "oz": true, "kg": true, "g": true,
 }

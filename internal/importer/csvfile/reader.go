@@ -24,12 +24,10 @@ type csvReader struct {
 	*table
 	names           mapping.ColumnNames
 	firstRowColumns []mapping.Column
-	// getSeparator returns the decimal separator, or "" if neither the mapping nor the file gives it.
-	getSeparator func() string
-	// getAgreedSeparator is "" too unless the whole file agrees.
-	getAgreedSeparator func() (separator string, isProven bool)
-	// separatorProofLine is the first line that has proven that separator, and scannedLine the last of scanFields.
-	separatorProofLine, scannedLine int
+	separators      separatorEvidence
+	// scannedLine is the last line of scanFields.
+	scannedLine      int
+	getDiscountSigns func() discountSignLines
 	// hasOriginalTimes reports whether columns.original_date has times of day, so that midnight is one too.
 	hasOriginalTimes func() bool
 	// getMinWidths returns the fewest fields that a row with a time has, by section.
@@ -39,6 +37,7 @@ type csvReader struct {
 	days            map[string]cell.Day
 	categoryIDs     map[[2]string]string
 	unmetConditions map[*regexp.Regexp]map[string]bool
+	zoneNames       mapping.ZoneNames
 
 	export         csvExport
 	truncation     truncationCheck
@@ -56,6 +55,7 @@ type csvReader struct {
 	hasTrailingNULs bool
 	// blockSum restarts at each header and at each row that equals it.
 	blockSum, fileSum rowSum
+	firstZone         statedZone
 }
 
 func Read(s *receipt.Source) (err error) {
@@ -65,21 +65,21 @@ func Read(s *receipt.Source) (err error) {
 	r := &csvReader{
 		Source: s, types: map[string]mapping.RowType{}, days: map[string]cell.Day{}, categoryIDs: map[[2]string]string{},
 		unmetConditions: map[*regexp.Regexp]map[string]bool{}, otherStoreRows: map[string][]unassignedRow{},
-		shortRows: map[int]shortRow{}, statedStores: map[string]bool{},
+		shortRows: map[int]shortRow{}, statedStores: map[string]bool{}, zoneNames: mapping.ZoneNames{},
 	}
-	r.getSeparator, r.hasOriginalTimes = sync.OnceValue(r.findSeparator), sync.OnceValue(r.findOriginalTime)
-	r.getMinWidths, r.getAgreedSeparator = sync.OnceValue(r.findMinWidths), sync.OnceValues(r.findAgreedSeparator)
+	r.separators, r.hasOriginalTimes = r.newSeparatorEvidence(), sync.OnceValue(r.findOriginalTime)
+	r.getMinWidths, r.getDiscountSigns = sync.OnceValue(r.findMinWidths), sync.OnceValue(r.findDiscountSigns)
 	r.names, r.firstRowColumns, err = s.Mapping.ResolveColumns()
 	if err != nil {
+		return err
+	}
+	if err := r.checkAmountDecimals(); err != nil {
 		return err
 	}
 	s.HasCalendarDates = r.names[mapping.ColumnBusinessDate] == ""
 	r.table, err = openTable(s.OpenText(), &r.names)
 	if err != nil {
 		return err
-	}
-	if s.Mapping.TimeZone == "" && (slices.Contains(r.header, "time zone") || slices.Contains(r.header, "timezone")) {
-		s.AddWarning("the file has a time zone column, which is not read; set time_zone in the mapping")
 	}
 	r.addJournalRow(receipt.Row{Line: r.headerLine, IsHeader: true})
 	for {
@@ -142,36 +142,6 @@ func (r *csvReader) findMinWidths() map[int]int {
 		}
 	}
 	return widths
-}
-
-func (r *csvReader) findSeparator() string {
-	separator := r.Mapping.DecimalSeparator
-	if separator == "" {
-		r.scanFields(mapping.NumberColumns, func(field string) bool {
-			separator = mapping.InferSeparator(field)
-			return separator == ""
-		})
-	}
-	return separator
-}
-
-// findAgreedSeparator takes no proof from a quantity such as 1.0, which a program can write beside amounts as text.
-func (r *csvReader) findAgreedSeparator() (string, bool) {
-	if r.Mapping.DecimalSeparator != "" {
-		return r.Mapping.DecimalSeparator, true
-	}
-	separator, isProven, isContradicted := r.getSeparator(), false, false
-	r.scanFields(mapping.NumberColumns, func(field string) bool {
-		if shown := mapping.InferSeparator(field); shown != "" && strings.TrimLeft(field, "-0123456789") != shown+"0" {
-			isProven, isContradicted = true, shown != separator
-			r.separatorProofLine = cmp.Or(r.separatorProofLine, r.scannedLine)
-		}
-		return !isContradicted
-	})
-	if isContradicted {
-		return "", false
-	}
-	return separator, isProven
 }
 
 func (r *csvReader) parseDate(text string) (cell.Day, error) {
@@ -255,6 +225,9 @@ func (r *csvReader) readLineItem() error {
 	if cmp.Or(widthError, identity.err) != nil {
 		r.export.unassignedRows = append(r.export.unassignedRows, r.buildUnassignedRow(identity, identity.err, widthError))
 		return nil
+	}
+	if err := r.checkTimeZone(identity); err != nil {
+		return err
 	}
 	current := r.export.addRow(r.table, identity)
 	r.truncation.setReceipt(current, r.estimateShiftedLink)

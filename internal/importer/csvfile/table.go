@@ -26,7 +26,7 @@ const (
 	delimiters        = ",;\t|"
 )
 
-var clockTimePattern = regexp.MustCompile(`\d:\d`)
+var clockTimePattern = regexp.MustCompile(`\d:\d|\d\.\d\d\.\d\d\b`)
 
 var errNoHeader = fmt.Errorf("no header in the first %d lines", maxTitleLineCount)
 
@@ -44,6 +44,7 @@ type table struct {
 	// indexes holds the index of each column in a row, or -1.
 	indexes    [mapping.ColumnCount]int
 	headerLine int
+	zoneSource zoneSource
 	// section counts the further headers so far.
 	section int
 	// headerError is set from a header that lacks mapped columns until the next whole one.
@@ -160,6 +161,7 @@ func (t *table) setHeader(row []string, names *mapping.ColumnNames) (missingName
 	}
 	if missingNames == nil {
 		t.header, t.indexes, t.headerError = header, indexes, nil
+		t.zoneSource = findZoneSource(header, indexes[mapping.ColumnTime])
 	}
 	return missingNames, err
 }
@@ -236,7 +238,17 @@ func (t *table) checkRowHasHeader(row []string) error {
 	return t.headerError
 }
 
-func (t *table) hasTime() bool { return strings.Contains(t.fields[mapping.ColumnTime], ":") }
+func (t *table) hasTime() bool {
+	text := t.fields[mapping.ColumnTime]
+	if strings.Contains(text, ":") || text == "" {
+		return text != ""
+	}
+	// Only beside a date column is 09.10.11 a time of day.
+	if t.indexes[mapping.ColumnDate] >= 0 || t.indexes[mapping.ColumnBusinessDate] >= 0 {
+		text = "1970-01-01 " + text
+	}
+	return mapping.NormalizeTimeOfDay(text) != text
+}
 
 // containsRows detects the effect of an unclosed quote, which LazyQuotes does not report.
 func (t *table) containsRows(field string) bool {

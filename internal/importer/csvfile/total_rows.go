@@ -1,12 +1,15 @@
 package csvfile
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 // minSummedRowCount is the number of rows whose sum an item's amount seldom equals by chance.
@@ -14,7 +17,8 @@ const minSummedRowCount = 5
 
 var (
 	// totalLabelPattern matches the labels that no item has.
-	totalLabelPattern = regexp.MustCompile(`(?i)^(?:sub|grand|receipt|order)?[ -]?totals?:?$`)
+	totalLabelPattern = regexp.MustCompile(`(?i)^\W*(?:sub|grand|receipt|order|transaction|txn|ticket|check|bill|basket|` +
+		`invoice|sales?|net|gross)?[ _-]?(?:sub-?)?totals?(?: (?:due|paid|amount|sales?))?\W*$`)
 	// translatedTotalLabels marks a total only on a row without a listed category. It omits words that are also
 	// names of stores or cashiers, such as Soma, Somme and Suma.
 	translatedTotalLabels = strings.Fields("sum summe gesamt gesamtsumme gesamtbetrag gesamtergebnis zwischensumme " +
@@ -63,4 +67,54 @@ func (r *csvReader) canBeTotalRow() bool {
 	_, isListed := r.Index.Categories[line.Category]
 	return err == nil && line.Kind == mapping.KindSale && (!isListed || r.fields[mapping.ColumnCategory] == "") &&
 		r.fields[mapping.ColumnReceipt] == "" && !r.hasTime()
+}
+
+// rejectReceiptTotalRows finds receipts' total rows under any label. An item can equal the sum of the others by chance,
+// but a till that writes such rows writes them on most receipts.
+func (r *csvReader) rejectReceiptTotalRows() {
+	const minReceiptCount = 3 // Fewer receipts of two rows with one price prove nothing.
+	var suspects []*csvReceipt
+	validCount, hasLongSuspect := 0, false
+	for _, c := range r.export.receipts {
+		if c.Err != nil {
+			continue
+		}
+		validCount++
+		c.hasSumLine = r.hasSumLine(c.Lines)
+		if c.hasSumLine {
+			suspects, hasLongSuspect = append(suspects, c), hasLongSuspect || len(c.Lines) > 2
+		}
+	}
+	if 2*len(suspects) <= validCount || len(suspects) < minReceiptCount && !hasLongSuspect {
+		return
+	}
+	for _, c := range suspects {
+		c.SetError(errors.New("as on most receipts, a row without a listed category has the sum of the other rows, so " +
+			"it can be a total or an item; add a rule of type ignore for it, or add its category to categories"))
+	}
+}
+
+// hasSumLine reports whether a line without a listed category has the sum of the other lines, or that of the lines with
+// a listed category, with or without the lines that are left out, such as tax.
+func (r *csvReader) hasSumLine(lines []receipt.TillLine) bool {
+	var listedCents, ignoredCents, unlistedCents int64
+	var candidates []int64
+	for _, line := range lines {
+		_, isListed := r.Index.Categories[line.Category]
+		switch {
+		case line.Kind == mapping.KindIgnored:
+			ignoredCents += line.AmountCents
+		case line.Kind == mapping.KindDiscount:
+			listedCents -= mapping.GetMagnitude(line.AmountCents)
+		case isListed && line.Category != chain.UnknownID, line.Kind == mapping.KindCoupon, line.HasVoidFlag:
+			listedCents += line.AmountCents
+		default:
+			unlistedCents, candidates = unlistedCents+line.AmountCents, append(candidates, line.AmountCents)
+		}
+	}
+	return slices.ContainsFunc(candidates, func(amountCents int64) bool {
+		otherCents := listedCents + unlistedCents - amountCents
+		return amountCents != 0 && slices.Contains(
+			[]int64{listedCents, listedCents + ignoredCents, otherCents, otherCents + ignoredCents}, amountCents)
+	})
 }

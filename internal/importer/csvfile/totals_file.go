@@ -47,6 +47,9 @@ func ReadTotals(s *receipt.Source) (err error) {
 		return fmt.Errorf("%w has the columns date, sales_cents, refund_cents and footfall, "+
 			"or date, sales, refunds and footfall", errNoHeader)
 	}
+	if err == nil {
+		err = r.checkAmountDecimals()
+	}
 	s.Totals = map[cell.Day]dayreport.Totals{}
 	for err == nil {
 		var isHeader bool

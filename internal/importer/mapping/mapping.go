@@ -28,7 +28,7 @@ const (
 
 	ScopeTime, ScopeLaneDay, ScopeDay, ScopeStore   = "time", "lane_day", "day", "store"
 	ReturnsNegativeReceipt, ReturnsNegativeQuantity = "negative_receipt", "negative_quantity"
-	returnsByType                                   = "by_type"
+	ReturnsByType                                   = "by_type"
 	SignNegative, SignPositive                      = "negative", "positive"
 	VoidNegativeLine, VoidFlaggedRow                = "negative_line", "flagged_row"
 	fractionsWeight, FractionsShare                 = "weight", "share"
@@ -57,6 +57,8 @@ type Mapping struct {
 	ProratesTax bool `yaml:"prorates_tax"`
 	// Types translates the values of a CSV type column, and the statuses and types of POSLog transactions.
 	Types map[string]string `yaml:"types"`
+	// Returns says which signs mark a return.
+	Returns string `yaml:"returns"`
 	// LoyaltyElement selects one of LoyaltyElements as a POSLog transaction's loyalty id.
 	LoyaltyElement string `yaml:"loyalty_element"`
 
@@ -68,10 +70,15 @@ type Mapping struct {
 	ReceiptScope     string            `yaml:"receipt_scope"`
 	DateOrder        string            `yaml:"date_order"`
 	DecimalSeparator string            `yaml:"decimal_separator"`
-	Encoding         string            `yaml:"encoding"`
-	Returns          string            `yaml:"returns"`
-	ReturnPrefix     string            `yaml:"return_prefix"`
-	DiscountSign     string            `yaml:"discount_sign"`
+	// QuantitySeparator is the decimal separator of columns.quantity, if that can differ from the amounts'.
+	QuantitySeparator string `yaml:"quantity_separator"`
+	// LineDiscountSign is the sign in columns.discount that lowers the price of a sold item.
+	LineDiscountSign string `yaml:"line_discount_sign"`
+	// Flags has further values of columns.weighed, void and cancelled.
+	Flags        map[string]bool `yaml:"flags"`
+	Encoding     string          `yaml:"encoding"`
+	ReturnPrefix string          `yaml:"return_prefix"`
+	DiscountSign string          `yaml:"discount_sign"`
 	// WritesEqualRows says that equal rows of a receipt are no overlap of joined exports.
 	WritesEqualRows bool `yaml:"writes_equal_rows"`
 	// FirstRowColumns holds the headers of the columns that are filled only on a receipt's first row.
@@ -123,14 +130,21 @@ func Parse(input io.Reader) (*Mapping, error) {
 		normalizeChoice("void_style", &m.VoidStyle, VoidNegativeLine, VoidFlaggedRow),
 		normalizeChoice("receipt_scope", &m.ReceiptScope, ScopeTime, ScopeLaneDay, ScopeDay, ScopeStore),
 		normalizeChoice("date_order", &m.DateOrder, orderMonthFirst, orderDayFirst, orderYearFirst),
-		normalizeChoice("returns", &m.Returns, returnsByType, ReturnsNegativeReceipt, ReturnsNegativeQuantity),
+		normalizeChoice("returns", &m.Returns, ReturnsByType, ReturnsNegativeReceipt, ReturnsNegativeQuantity),
 		normalizeChoice("discount_sign", &m.DiscountSign, SignNegative, SignPositive),
+		normalizeChoice("line_discount_sign", &m.LineDiscountSign, SignNegative, SignPositive),
+		normalizeChoice("quantity_separator", &m.QuantitySeparator, ".", ","),
 		normalizeChoice("fractions", &m.Fractions, fractionsWeight, FractionsShare),
 		normalizeChoice("loyalty_element", &m.LoyaltyElement, LoyaltyElements[:]...),
 		normalizeChoice("decimal_separator", &m.DecimalSeparator, ".", ","),
 	}
 	problems = append(problems, checkSpellings("types", m.Types, normalizeType),
-		checkSpellings("categories", m.Categories, NormalizeCode))
+		checkSpellings("categories", m.Categories, NormalizeCode), checkSpellings("flags", m.Flags, NormalizeName))
+	flags := map[string]bool{}
+	for value, isSet := range m.Flags {
+		flags[NormalizeName(value)] = isSet
+	}
+	m.Flags = flags
 	m.ReceiptScope = cmp.Or(m.ReceiptScope, ScopeLaneDay)
 	for key := range m.Columns {
 		if !slices.Contains(ColumnKeys[:], key) {
@@ -196,11 +210,11 @@ func (m *Mapping) FindType(value string) string {
 }
 
 // checkSpellings fails if two spellings of one till value have different targets.
-func checkSpellings(key string, targets map[string]string, normalize func(string) string) error {
-	seen := map[string]string{}
+func checkSpellings[Target comparable](key string, targets map[string]Target, normalize func(string) string) error {
+	seen := map[string]Target{}
 	for _, value := range slices.Sorted(maps.Keys(targets)) {
 		if other, isSeen := seen[normalize(value)]; isSeen && other != targets[value] {
-			return fmt.Errorf("%s maps spellings of %q to both %q and %q", key, value, other, targets[value])
+			return fmt.Errorf("%s maps spellings of %q to both %#v and %#v", key, value, other, targets[value])
 		}
 		seen[normalize(value)] = targets[value]
 	}

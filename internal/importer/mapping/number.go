@@ -70,6 +70,27 @@ func ParseDecimal(text, separator string) (Decimal, error) {
 	return number, nil
 }
 
+// exponentPattern captures the mantissa's decimals and the exponent of a number such as 1.25E+01.
+var exponentPattern = regexp.MustCompile(`^[-+]?\d(?:[.,](\d{1,30}))?[Ee]([-+]?0?\d\d?)$`)
+
+// ExpandExponent returns a number with an exponent as one with a decimal point, and any other text as "". It fails
+// unless the mantissa reaches to decimalCount decimals, since a spreadsheet drops the digits that it does not show.
+func ExpandExponent(text string, decimalCount int) (string, error) {
+	if !strings.ContainsAny(text, "Ee") {
+		return "", nil
+	}
+	match := exponentPattern.FindStringSubmatch(text)
+	if match == nil {
+		return "", nil
+	}
+	exponent, _ := strconv.Atoi(match[2])
+	if len(match[1])-exponent < decimalCount {
+		return "", fmt.Errorf("%.40q can have lost digits to its exponent; export the column as plain numbers", text)
+	}
+	exact, _ := new(big.Rat).SetString(strings.Replace(text, ",", ".", 1))
+	return exact.FloatString(min(len(match[1])-exponent, maxFractionDigits)), nil
+}
+
 // parsePlainDecimal is the fast path of ParseDecimal, for short numbers such as 3, -3.49 and $3.49.
 func parsePlainDecimal(text string, separator byte) (number Decimal, isPlain bool) {
 	text, number.IsNegative = strings.CutPrefix(text, "-")

@@ -50,6 +50,18 @@ func NewSettings(catalog *chain.Catalog, mapping *Mapping) (*Settings, error) {
 	return s, s.buildAliases()
 }
 
+// CheckDecimalCount fails if DecimalCount is only the default, and the currency usually has another. A chain file of
+// 0.6.0 or earlier could leave it so.
+func (s *Settings) CheckDecimalCount() error {
+	usualCount := chain.GetUsualDecimals(s.Currency)
+	if s.Catalog.CurrencyDecimals != nil || s.Mapping.CurrencyDecimals != nil || usualCount == s.DecimalCount {
+		return nil
+	}
+	return fmt.Errorf("%s usually has %d decimals, and the chain file leaves currency_decimals at %d; set it there to "+
+		"the decimals of the amounts that the tills post, or in the mapping if it is %[3]d",
+		s.Currency, usualCount, s.DecimalCount)
+}
+
 func (s *Settings) buildAliases() error {
 	store := s.Store.ID
 	s.CategoryAliases, s.StoreAliases = map[string]string{}, map[string]string{NormalizeCode(store): store}

@@ -143,14 +143,14 @@ var offsetPattern = regexp.MustCompile(`^(?:Z|[+-]\d\d:\d\d)$`)
 
 // Timestamp is a date and time of day as a file has it.
 type Timestamp struct {
-	// Written is in UTC unless hasOffset is set.
+	// Written is in UTC unless HasOffset is set.
 	Written   time.Time
-	hasOffset bool
+	HasOffset bool
 }
 
 // ToInstant returns the instant, with location as the zone of a timestamp that has no offset.
 func (t Timestamp) ToInstant(location *time.Location) time.Time {
-	if t.hasOffset {
+	if t.HasOffset {
 		return t.Written
 	}
 	year, month, day := t.Written.Date()
@@ -158,9 +158,29 @@ func (t Timestamp) ToInstant(location *time.Location) time.Time {
 	return time.Date(year, month, day, hour, minute, second, t.Written.Nanosecond(), location)
 }
 
+// dottedTimePattern captures a date, and the hours, minutes and rest of a time such as 09.00.01, 9.05 or 9h05 after it.
+// Only a date that starts with its year can have a hyphen before the time, as in Db2.
+var dottedTimePattern = regexp.MustCompile(
+	`^(.*\d(?:T|\.?,?[ \x{a0}]+(?:klo |kl\. )?)|\d{4}-\d\d-\d\d-)(\d\d?)[.h](\d\d)(\.\d\d(?:[.,]\d+)?)?([^\d.].*)?$`)
+
+// NormalizeTimeOfDay gives colons to a time of day that follows a date and has other separators.
+func NormalizeTimeOfDay(text string) string {
+	colonIndex := strings.IndexByte(text, ':')
+	if colonIndex >= 0 && !offsetPattern.MatchString(text[max(colonIndex-len("+01"), 0):]) {
+		return text
+	}
+	match := dottedTimePattern.FindStringSubmatch(text)
+	if match == nil {
+		return text
+	}
+	date := strings.TrimRightFunc(match[1], isNotDigit)
+	return date + " " + match[2] + ":" + match[3] + strings.Replace(match[4], ".", ":", 1) + match[5]
+}
+
 // SplitTimestamp divides text before its time of day, if it has one.
 func SplitTimestamp(text string) (date, timeOfDay string) {
 	const separators = "Tt, \t\u00a0\u202f"
+	text = NormalizeTimeOfDay(text)
 	prefix, _, hasTime := strings.Cut(text, ":")
 	if !hasTime {
 		return text, ""

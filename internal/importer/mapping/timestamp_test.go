@@ -24,3 +24,23 @@ func TestParseTimestampReadsLocalizedMeridiems(t *testing.T) {
 		}
 	}
 }
+
+func TestParseTimestampReadsOtherSeparatorsOfATimeOfDay(t *testing.T) {
+	for expected, texts := range map[string]string{
+		"09:00:01": "2025-02-03 09.00.01|3.2.2025 9.00.01|03.02.25 09.00.01|2025-02-03T09.00.01Z|3.2.2025 klo 9.00.01|" +
+			"2025-02-03-09.00.01.000000|2025-02-03 09.00.01+01:00|3.2.2025. 9.00.01",
+		"21:05:00": "3.2.2025 21.05|3/2/2025 21h05|3 Feb 2025, 9.05 PM",
+	} {
+		for text := range strings.SplitSeq(texts, "|") {
+			parsed, err := ParseTimestamp(text, func(date string) (cell.Day, error) { return ParseDate(date, orderDayFirst) })
+			if actual := parsed.Written.Format(time.DateTime); actual != "2025-02-03 "+expected {
+				t.Errorf("%q gives %s, %v; expected %s", text, actual, err, expected)
+			}
+		}
+	}
+	for _, text := range []string{"03.02.25", "3.2.2025", "2025.02.03", "3. 02.2025", "2025-02-03 9.5", "2025-02-03 0.3784"} {
+		if actual := NormalizeTimeOfDay(text); actual != text {
+			t.Errorf("%q becomes %q, expected no time of day", text, actual)
+		}
+	}
+}

@@ -130,7 +130,22 @@ func (c *posLogConverter) convertTransaction() error {
 			return err
 		}
 	}
+	if err := c.convertNegativeSale(retail); err != nil {
+		return err
+	}
 	return c.reconcileTotals()
+}
+
+// convertNegativeSale applies the mapping's key "returns" to Sale lines whose amounts have a negative sum.
+func (c *posLogConverter) convertNegativeSale(retail *posLogRetail) error {
+	switch {
+	case c.receipt.SumKinds(mapping.KindSale) >= 0 || c.Mapping.Returns == mapping.ReturnsByType:
+		return nil
+	case c.Mapping.Returns != mapping.ReturnsNegativeReceipt || slices.ContainsFunc(c.receipt.Lines,
+		func(line receipt.TillLine) bool { return line.Kind == mapping.KindSale && line.AmountCents > 0 }):
+		return receipt.ErrNegativeSale
+	}
+	return c.convertAsReturns(retail)
 }
 
 // convertSalesToReturns reads the lines of a transaction of type Return again, if the mapping confirms that its Sale
@@ -142,8 +157,11 @@ func (c *posLogConverter) convertSalesToReturns(retail *posLogRetail) error {
 		return errors.New("the transaction's type says that it is a return, and it has only Sale lines; " +
 			"map it to return or sale in the mapping's types")
 	}
+	return c.convertAsReturns(retail)
+}
+
+func (c *posLogConverter) convertAsReturns(retail *posLogRetail) error {
 	c.receipt.Lines, c.receipt.Omissions, c.details, c.taxLineCents, c.isAllReturned = nil, nil, nil, 0, true
-	c.receipt.EarlierUnitDifferences = [2]int64{}
 	return c.convertLines(retail)
 }
 

@@ -40,17 +40,6 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 	}
 	if strings.Contains(item.ItemType, "Gift") {
 		line.Kind, line.Category = mapping.KindIgnored, reasonGiftCard
-	} else if len(item.Quantity) > 1 {
-		last, isWeight, _ := (&posLogItem{Quantity: item.Quantity[len(item.Quantity)-1:]}).parseQuantity()
-		difference := mapping.GetMagnitude(
-			last.ToUnits(input.IsWeightItem.isSet() || isWeight),
-		) - mapping.GetMagnitude(
-			line.Units,
-		)
-		if input.hasVoidFlag() {
-			difference = -difference
-		}
-		c.receipt.EarlierUnitDifferences[line.Kind] += difference
 	}
 	return c.addLine(line, posLogDetail{taxCents, discountCents, residual})
 }

@@ -59,6 +59,9 @@ func Read(s *receipt.Source) error {
 	if s.Mapping.ShopperID == "" {
 		return errors.New("a POSLog file needs --mapping, whose shopper_id names the chain's kind of shopper id")
 	}
+	if err := s.CheckDecimalCount(); err != nil {
+		return err
+	}
 	limiter := &receipt.RecordLimiter{Reader: s.OpenBytes()}
 	r := &posLogReader{Source: s, splitter: newTransactionSplitter(limiter)}
 	r.finishedCopies, r.isVoidedByLink = map[*receipt.Receipt]*receipt.Receipt{}, map[string]bool{}

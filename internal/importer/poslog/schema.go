@@ -23,6 +23,7 @@ const rankWeight, rankOtherUnit, rankCount = 1, 2, 3
 var unitRanks = map[string]int{
 	"LBR": rankWeight, "LB": rankWeight, "KGM": rankWeight, "KG": rankWeight, "GRM": rankWeight, "ONZ": rankWeight,
 	"": rankCount, "EA": rankCount, "EACH": rankCount, "PCE": rankCount, "C62": rankCount,
+	"PCS": rankCount, "PC": rankCount, "H87": rankCount,
 }
 
 // posLogKey identifies a transaction, in its header and in a link to it.

@@ -47,8 +47,6 @@ type Entry struct {
 	ContentHash  uint64
 	IsIdentified bool
 	Tax          statedTax
-	// earlierUnitDifferences is that of the receipt.
-	earlierUnitDifferences [2]int64
 }
 
 // rowSpan describes the times of a receipt's rows.
@@ -166,7 +164,7 @@ func (s *Source) AddReceipts(receipts []*Receipt, discountSign string) {
 			return e, r.Err
 		}
 		r.OmitIgnoredLines()
-		e.Omissions, e.Tax, e.earlierUnitDifferences = r.Omissions, r.Tax, r.EarlierUnitDifferences
+		e.Omissions, e.Tax = r.Omissions, r.Tax
 		transactions, err := r.buildTransactions(discountSign)
 		r.Lines = nil
 		for _, transaction := range transactions {
@@ -205,17 +203,6 @@ func RunInParallel(count int, runRange func(first, end int)) {
 		group.Go(func() { runRange(first, min(first+length, count)) })
 	}
 	group.Wait()
-}
-
-// ListEarlierTotals returns the totals that earlier releases recorded, which read an item's last Quantity.
-func (e *Entry) ListEarlierTotals() []PartTotal {
-	totals := e.ListTotals()
-	for kind, units := range e.earlierUnitDifferences {
-		if index := slices.IndexFunc(totals, func(t PartTotal) bool { return t.Kind == mapping.LineKind(kind) }); index >= 0 {
-			totals[index].Units += units
-		}
-	}
-	return totals
 }
 
 // HashIdentity hashes the id of e and the times of its first and last rows. Without an id or a time it hashes the

@@ -57,8 +57,6 @@ type Receipt struct {
 	Shopper string
 	Lines   []TillLine
 	Tax     statedTax
-	// EarlierUnitDifferences holds, for KindSale and KindReturn, the units that earlier releases read less those of lines.
-	EarlierUnitDifferences [2]int64
 	Omissions
 	// FileLines holds the 1-based line number of each row.
 	FileLines []int
@@ -216,32 +214,6 @@ func (r *Receipt) CheckReversals() error {
 		}
 	}
 	return nil
-}
-
-// MarkReturns turns sale lines into returns by their signs, as the mapping's key "returns" says.
-func (r *Receipt) MarkReturns(rule string) error {
-	isNegativeReceipt := r.SumKinds(mapping.KindSale) < 0
-	for index := range r.Lines {
-		line := &r.Lines[index]
-		// The void of a returned item has a positive quantity, and that of a sold item a negative one.
-		isReturned := line.Units < 0 && !line.HasVoidFlag || line.HasVoidFlag && r.reversesReturn(*line)
-		switch {
-		case line.Kind != mapping.KindSale:
-		case rule == mapping.ReturnsNegativeReceipt && isNegativeReceipt,
-			rule == mapping.ReturnsNegativeQuantity && isReturned:
-			line.Kind = mapping.KindReturn
-		case rule == "" && line.Units < 0 && line.AmountCents > 0 && !line.HasVoidFlag && !isNegativeReceipt:
-			return errors.New("a sale line has a negative quantity and a positive amount; " +
-				"set returns: negative_quantity if it is a return, or else returns: by_type")
-		}
-	}
-	return nil
-}
-
-func (r *Receipt) reversesReturn(line TillLine) bool {
-	return line.Units > 0 && slices.ContainsFunc(r.Lines, func(other TillLine) bool {
-		return !other.HasVoidFlag && other.Units == -line.Units && other.AmountCents == -line.AmountCents
-	})
 }
 
 // IsCounted reports whether the line affects the receipt's amounts.

@@ -9,7 +9,6 @@ import (
 	"math"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -55,7 +54,6 @@ type Source struct {
 	Entries    []*Entry
 	Rejections []RejectedRecord
 	Skipped    Omissions
-	Warnings   []string
 	// Totals is set only for the totals file.
 	Totals map[cell.Day]dayreport.Totals
 }
@@ -141,12 +139,6 @@ func (s *Source) MatchStore(value string) bool {
 func (s *Source) ResolveTimestamp(parsed mapping.Timestamp) (instant, plainInstant time.Time) {
 	location := s.Store.Calendar.GetLocation(cell.GetDay(parsed.Written))
 	return parsed.ToInstant(cmp.Or(s.Mapping.Location, location)).In(location), parsed.ToInstant(location).In(location)
-}
-
-func (s *Source) AddWarning(message string) {
-	if !slices.Contains(s.Warnings, message) {
-		s.Warnings = append(s.Warnings, message)
-	}
 }
 
 // CheckCurrency notes that a receipt has the currency mark, and fails if the import has another currency.

@@ -229,7 +229,7 @@ func (l *lister) statFiles(directory fs.FileInfo) (map[fileID]fs.FileInfo, error
 	}
 	infos := make(map[fileID]fs.FileInfo, len(entries))
 	for _, entry := range entries {
-		isMatch, _ := filepath.Match(l.pattern, entry.Name()) // New has checked the pattern.
+		isMatch, _ := filepath.Match(strings.ToLower(l.pattern), strings.ToLower(entry.Name())) // New has checked it.
 		if !isMatch || strings.HasPrefix(entry.Name(), ".") {
 			continue
 		}
