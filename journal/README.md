@@ -202,6 +202,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Single sign-on](decisions/single-sign-on.md)
 - [What a token sees, and where it goes](decisions/token-confinement.md)
 - [Which tokens a revoked name ends](decisions/user-aliases.md)
+- [Revocations that a token or a directory cannot show](decisions/unseen-revocations.md)
 - [Each start imports the aliases of the audit log](decisions/aliases-from-the-audit-log.md)
 
 ### Dashboard, exports and estimates
@@ -227,6 +228,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Which period of an import is misdated](decisions/import-misdated-receipts.md)
 - [Importing net sales](decisions/import-net-sales.md)
 - [POSLog values that are not understood](decisions/import-poslog-unknown-values.md)
+- [The readers reject instead of warning](decisions/import-no-warnings.md)
 - [Import speed](decisions/import-speed.md)
 - [Importing till exports](decisions/import.md)
 - [Reading files that tills are still writing](decisions/watched-files.md)
