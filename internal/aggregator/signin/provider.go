@@ -155,7 +155,8 @@ func (s *Service) verifyProviderToken(
 	name, _ := claims[cmp.Or(settings.NameClaim, "email")].(string)
 	return &Identity{
 		Subject: verified.Subject, Name: cmp.Or(name, verified.Subject), Groups: listGroups(settings, claims),
-		IssueTime: verified.IssuedAt, Expiry: verified.Expiry, IsUnlinked: name == "" && p.canBePairwise(verified.Subject, claims),
+		IssueTime: verified.IssuedAt, Expiry: verified.Expiry,
+		IsUnlinked: name == "" && p.canBePairwise(verified.Subject, claims),
 	}, verified, nil
 }
 
@@ -166,8 +167,8 @@ func (p *provider) canBePairwise(subject string, claims map[string]any) bool {
 		SubjectTypes []string `json:"subject_types_supported"`
 	}
 	_ = p.Claims(&metadata) // A malformed list counts as absent.
-	return slices.Contains(metadata.SubjectTypes, "pairwise") &&
-		!slices.ContainsFunc([]string{"client_id", "azp", "oid"}, func(key string) bool { return claims[key] == any(subject) })
+	isClient := slices.Contains([]any{claims["client_id"], claims["azp"], claims["oid"]}, any(subject))
+	return slices.Contains(metadata.SubjectTypes, "pairwise") && !isClient
 }
 
 // listGroups returns the groups of settings that the claim has, as a list or as one string.

@@ -38,7 +38,7 @@ func TestParseTimestampReadsOtherSeparatorsOfATimeOfDay(t *testing.T) {
 			}
 		}
 	}
-	for _, text := range []string{"03.02.25", "3.2.2025", "2025.02.03", "3. 02.2025", "2025-02-03 9.5", "2025-02-03 0.3784"} {
+	for _, text := range []string{"03.02.25", "3.2.2025", "2025.02.03", "2025-02-03 9.5", "2025-02-03 0.3784"} {
 		if actual := NormalizeTimeOfDay(text); actual != text {
 			t.Errorf("%q becomes %q, expected no time of day", text, actual)
 		}

@@ -29,7 +29,7 @@ const (
 // ErrNoRevocationList means that no aggregator has listed the revocations of a revision.
 var ErrNoRevocationList = errors.New("no aggregator lists its revocations")
 
-// learnedRevocations has the serials that the directory's catalog lacked, and the revision for which they were requested.
+// learnedRevocations has the serials that the directory's catalog lacked, and the last revision that was listed.
 type learnedRevocations struct {
 	Format int `json:"format"`
 	catalogapi.Revocations
@@ -105,7 +105,8 @@ func (a *Access) saveLearnedRevocations(learned learnedRevocations) error {
 		return err
 	}
 	defer os.Remove(file.Name())
-	if err := errors.Join(json.NewEncoder(file).Encode(learned), file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+	err = errors.Join(json.NewEncoder(file).Encode(learned), file.Chmod(0o644), file.Sync(), file.Close())
+	if err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), filepath.Join(a.Directory, learnedRevocationsFile))
