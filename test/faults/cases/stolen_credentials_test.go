@@ -39,16 +39,12 @@ func TestSecondOutputDirectoryLearnsOfARevocation(t *testing.T) {
 	f.runClusterCommand("revoke", "--aggregator", revoked.ID)
 	revoked.Kill()
 	f.requireCommandFailure("unhealthy", "status", "--chain-dir", directories["status"])
-	// An update needs the operator token, which these two commands must not send to the revoked node.
-	const warning = "run storesum status there"
-	f.requireCommandFailure(warning, "verify", "--wait", "0", "--chain-dir", directories["verify"])
+	// These two learn of it without the operator token, which they must not send to the revoked node.
+	f.requireCommandFailure("verification failed", "verify", "--wait", "0", "--chain-dir", directories["verify"])
 	query := exec.CommandContext(f.ctx, clustertest.GetBinary(t), "query", "--range", "today", "--chain-dir",
 		directories["query"])
-	if output, err := query.CombinedOutput(); err != nil || !strings.Contains(string(output), warning) {
-		t.Errorf("query: error %v, expected the warning %q\n%s", err, warning, output)
-	}
-	for _, command := range []string{"verify", "query"} {
-		f.requireCommandFailure("unhealthy", "status", "--chain-dir", directories[command])
+	if output, err := query.CombinedOutput(); err != nil || strings.Contains(string(output), "storesum: warning") {
+		t.Errorf("query: error %v, expected no error and no warning\n%s", err, output)
 	}
 	for _, directory := range directories {
 		f.requireCommandFailure("is revoked", "status", "--chain-dir", directory, "--aggregator", url)
