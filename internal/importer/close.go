@@ -11,7 +11,7 @@ import (
 	"github.com/storesum/storesum/internal/importer/dayreport"
 )
 
-// maxCloseDayCount keeps the body of a close, with four totals of 20 characters a day, under the gateway's 1 MiB.
+// maxCloseDayCount keeps the body of a close, with five totals of 20 characters a day, under the gateway's 1 MiB.
 const maxCloseDayCount = 5000
 
 // closeDays closes those of days that have ended. Without stated totals, a day with a rejection stays open for its

@@ -120,6 +120,7 @@ func (r *csvReader) parseTotals() (dayreport.Totals, error) {
 		{dayreport.RefundCents, r.names[mapping.ColumnRefunded], r.getAmountDecimals()},
 		{dayreport.Footfall, dayreport.Footfall, 0},
 		{dayreport.TransactionCount, dayreport.TransactionCount, 0},
+		{dayreport.Units, dayreport.Units, 0},
 	} {
 		text, _ := r.getNamedField(total.header)
 		if total.key != dayreport.SalesCents && receipt.IsMissingValue(text) && !isErrorValue(text) {
@@ -129,7 +130,7 @@ func (r *csvReader) parseTotals() (dayreport.Totals, error) {
 		if err != nil {
 			return nil, fmt.Errorf("column %q: %w", total.header, err)
 		}
-		if total.key != dayreport.SalesCents { // Reports differ in the sign of refunds.
+		if total.key != dayreport.SalesCents && total.key != dayreport.Units { // Reports differ in the sign of refunds.
 			value = mapping.GetMagnitude(value)
 		}
 		totals[total.key] = value

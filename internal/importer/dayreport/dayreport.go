@@ -18,6 +18,7 @@ const (
 	SalesCents       = "sales_cents"
 	RefundCents      = "refund_cents"
 	Footfall         = "footfall"
+	Units            = "units"
 	TransactionCount = "transaction_count"
 )
 
@@ -69,11 +70,12 @@ func ListVoided(transactions []client.RecordedTransaction) (voided []Voided) {
 	return voided
 }
 
-type sums struct{ salesCents, refundCents, footfall int64 }
+type sums struct{ salesCents, refundCents, footfall, units int64 }
 
 func (s sums) add(other sums, sign int64) sums {
 	return sums{
 		s.salesCents + sign*other.salesCents, s.refundCents + sign*other.refundCents, s.footfall + sign*other.footfall,
+		s.units + sign*other.units,
 	}
 }
 
@@ -97,7 +99,7 @@ func SumDays(transactions []client.RecordedTransaction, getDay func(time.Time) c
 	for _, v := range ListVoided(transactions) {
 		effect, day, voidDay := sums{refundCents: v.AmountCents}, getDay(v.Time), getDay(v.VoidTime)
 		if v.Type == client.TypeSale {
-			effect = sums{salesCents: v.RestCents, footfall: 1}
+			effect = sums{salesCents: v.RestCents, footfall: 1, units: v.RestUnits}
 		}
 		own, other := days[day], days[voidDay]
 		if day == voidDay {
@@ -111,7 +113,7 @@ func SumDays(transactions []client.RecordedTransaction, getDay func(time.Time) c
 		day := getDay(t.Time)
 		own := days[day]
 		if t.Type == client.TypeSale {
-			own.gross = own.gross.add(sums{salesCents: t.AmountCents, footfall: 1}, 1)
+			own.gross = own.gross.add(sums{salesCents: t.AmountCents, footfall: 1, units: t.Units}, 1)
 		} else if t.Type == client.TypeReturn || !isVoided[*t.OriginalID] { // A void of an unknown id returns its lines.
 			own.gross.refundCents += t.AmountCents + t.OwnRefundCents
 		}
@@ -121,12 +123,18 @@ func SumDays(transactions []client.RecordedTransaction, getDay func(time.Time) c
 	return days
 }
 
-// GetTotals returns the report of a till that prints it at the day's end, and counts voids as cancellations.
-func (d Day) GetTotals() Totals { return d.toTotals(d.gross.add(d.ownVoids, -1)) }
+// GetTotals returns the report of a till that prints it at the day's end, and counts voids as cancellations. It has
+// no units, which a gateway of 0.6.0 refuses.
+func (d Day) GetTotals() Totals {
+	totals := d.toTotals(d.gross.add(d.ownVoids, -1))
+	delete(totals, Units)
+	return totals
+}
 
 func (d Day) toTotals(s sums) Totals {
 	return Totals{
 		SalesCents: s.salesCents, RefundCents: s.refundCents, Footfall: s.footfall, TransactionCount: d.TransactionCount,
+		Units: s.units,
 	}
 }
 
