@@ -234,6 +234,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Reading files that tills are still writing](decisions/watched-files.md)
 - [An id proves identity only among ids of one origin](decisions/derived-ids.md)
 - [Watched days need control totals](decisions/watched-days.md)
+- [Removing a repeated export](decisions/removing-a-repeated-export.md)
 - [The named sale ends the flags of an unlinked refund](decisions/remedy-of-unlinked-refunds.md)
 - [Unmarked records are judged by the series of their ids](decisions/series-of-unmarked-ids.md)
 - [Each watched byte is saved, pending or a gap, across restarts](decisions/watched-file-state.md)

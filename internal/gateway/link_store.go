@@ -15,7 +15,7 @@ func (s linkStore) ReadRecord(position txlog.Position) (*link.Record, error) {
 }
 
 func (s linkStore) IsOrphaned(r *link.Record) bool {
-	return r.IsOrphaned(s.log, s.state.Recovery.LogStart)
+	return s.getLogView().isSkipped(r)
 }
 
 func (s linkStore) MayBeReplayed(r *link.Record) bool {

@@ -5,21 +5,38 @@ import (
 	"github.com/storesum/storesum/internal/txlog"
 )
 
-// scanRecords visits the transactions in positions that are not orphaned. The record is valid only during the call.
-func (e *engine) scanRecords(positions txlog.Range, visit func(*link.Record) error) error {
-	return scanLog(e.log, e.state.Recovery.LogStart, positions, visit)
+// logView is a log with the bounds of the records that count.
+type logView struct {
+	log *txlog.Log
+	// adoptedStart is recovery.LogStart.
+	adoptedStart txlog.Position
+	removed      removedRanges
 }
 
-func scanLog(log *txlog.Log, adoptedStart txlog.Position, positions txlog.Range, visit func(*link.Record) error) error {
+func (e *engine) getLogView() logView {
+	return logView{e.log, e.state.Recovery.LogStart, e.state.Removed}
+}
+
+// isSkipped reports whether r is orphaned or removed, and so must have no effect.
+func (v logView) isSkipped(r *link.Record) bool {
+	return r.IsOrphaned(v.log, v.adoptedStart) || v.removed.contains(r)
+}
+
+// scanRecords visits the transactions in positions that are not skipped. The record is valid only during the call.
+func (e *engine) scanRecords(positions txlog.Range, visit func(*link.Record) error) error {
+	return e.getLogView().scanRecords(positions, visit)
+}
+
+func (v logView) scanRecords(positions txlog.Range, visit func(*link.Record) error) error {
 	var current link.Record
-	return log.Scan(positions, func(position txlog.Position, payload []byte) error {
+	return v.log.Scan(positions, func(position txlog.Position, payload []byte) error {
 		if !link.Kind(payload[0]).IsTransaction() {
 			return nil
 		}
-		if err := current.Decode(position, payload); err != nil || current.IsOrphaned(log, adoptedStart) {
+		if err := current.Decode(position, payload); err != nil || v.isSkipped(&current) {
 			return err
 		}
-		current.ReplacesLost = current.IsCopy && current.IsTargetLost(log, adoptedStart)
+		current.ReplacesLost = current.IsCopy && current.IsTargetLost(v.log, v.adoptedStart)
 		return visit(&current)
 	})
 }

@@ -22,9 +22,10 @@ type segmentSummary struct {
 
 func (e *engine) summarizeSegment(positions txlog.Range) (*segmentSummary, error) {
 	summary := &segmentSummary{positions: positions, totals: dailyTotals{}, ids: newDeletedIDs(0)}
-	log, adoptedStart := e.log.CopyForScan(), e.state.Recovery.LogStart
+	view := e.getLogView()
+	view.log = e.log.CopyForScan()
 	return summary, e.runUnlocked(nil, func() error {
-		return scanLog(log, adoptedStart, positions, func(r *link.Record) error {
+		return view.scanRecords(positions, func(r *link.Record) error {
 			e.addToTotals(summary.totals, r)
 			summary.ids.addRecord(r)
 			summary.lastDay, summary.latestTime = max(summary.lastDay, r.Day), max(summary.latestTime, r.Time)
@@ -80,9 +81,9 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 	e.pruneDeletedIDs()
 	if e.state.Log.Start > start {
 		e.ids.DeleteBefore(e.state.Log.Start)
-		e.state.LostRanges = slices.DeleteFunc(e.state.LostRanges, func(lost txlog.Range) bool {
-			return lost.End <= e.state.Log.Start
-		})
+		isDeleted := func(positions txlog.Range) bool { return positions.End <= e.state.Log.Start }
+		e.state.LostRanges = slices.DeleteFunc(e.state.LostRanges, isDeleted)
+		e.state.Removed = slices.DeleteFunc(e.state.Removed, isDeleted)
 		e.needsCheckpoint = true
 		_ = e.directory.Remove(damagedCheckpointName) // It has shopper hashes. Usually it does not exist.
 	}

@@ -89,6 +89,39 @@ paths:
                         own_refund_cents: {type: integer, description: The sum of the lines of a void whose original was unknown at its arrival.}
                         derived_id: {type: boolean, description: An import has derived the id.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/transactions/remove:
+    post:
+      summary: Remove the transactions of a repeated export from days whose control totals differ
+      description: 403 unless the caller is on the store's machine. A 409 names the obstacle, and removes nothing. A repeat removes nothing more.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [dates]
+              properties:
+                dates: {type: array, items: {type: string, format: date}}
+                ids: {type: array, items: {type: string}}
+                id_prefix: {type: string, description: Also selects each id that begins with it.}
+                dry_run: {type: boolean, description: Only sums the selected transactions.}
+      responses:
+        "200":
+          description: The sums of the selected transactions.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, transaction_count, sales_cents, units, refund_cents, refund_units, footfall]
+                properties:
+                  version: {type: integer}
+                  transaction_count: {type: integer}
+                  sales_cents: {type: integer}
+                  units: {type: integer}
+                  refund_cents: {type: integer}
+                  refund_units: {type: integer}
+                  footfall: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/days/{date}/close:
     post:
       summary: Close a business day that has ended, and compare the tills' control totals with it

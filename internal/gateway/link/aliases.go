@@ -69,7 +69,7 @@ func (l *Linker) RedirectRefunds(alias string, sale *Record, now time.Time) erro
 		case refund.Kind == KindReturn:
 			err = l.redirectReturn(refund, sale, now)
 		default:
-			voidTime, err = min(voidTime, refund.Time), l.store.AppendRecord(buildUndo(refund, now))
+			voidTime, err = min(voidTime, refund.Time), l.store.AppendRecord(BuildUndo(refund, now))
 		}
 		if err != nil {
 			return err

@@ -33,7 +33,7 @@ type Store interface {
 	// AppendRecord sets r.Sequence, applies r, and passes its encoding to Linker.IndexTransaction. It changes a
 	// KindCancellation to KindVoid if the sale has been released.
 	AppendRecord(r *Record) error
-	// IsOrphaned is Record.IsOrphaned for this log.
+	// IsOrphaned is Record.IsOrphaned for this log, or true if an operator has removed r.
 	IsOrphaned(r *Record) bool
 	// IsSaleDeleted reports whether r is linked to a sale whose raw data is deleted.
 	IsSaleDeleted(r *Record) bool

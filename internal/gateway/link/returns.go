@@ -136,7 +136,7 @@ func (l *Linker) MoveReturns(sale *Record) error {
 
 // replaceReturn appends the undo of current, and next as its copy.
 func (l *Linker) replaceReturn(current, next *Record, now time.Time) error {
-	undo := buildUndo(current, now)
+	undo := BuildUndo(current, now)
 	undo.OriginalID = "" // The copy replaces the return, so no lookup needs the undo.
 	next.IsCopy, next.TargetSequence, next.LinksAllLines, next.ReceivedAt = true, current.Sequence, true, now
 	return cmp.Or(l.store.AppendRecord(undo), l.store.AppendRecord(next))
@@ -163,14 +163,14 @@ func (l *Linker) updateReturnVoid(original *Record, receiptVoidTime int64, now t
 		isCurrent := effect.Kind == KindReturnVoid && effect.Sequence > original.Sequence && hasSameLink
 		if isCurrent && voidTime != NoVoid && (!void.isReassigned || effect.Time == voidTime) {
 			isApplied = true
-		} else if err := l.store.AppendRecord(buildUndo(effect, now)); err != nil {
+		} else if err := l.store.AppendRecord(BuildUndo(effect, now)); err != nil {
 			return err
 		}
 	}
 	if isApplied {
 		return nil
 	}
-	due := buildUndo(current, now)
+	due := BuildUndo(current, now)
 	due.Kind, due.IsUndo, due.OriginalID, due.Time = KindReturnVoid, false, original.ID, voidTime
 	due.TargetSequence = 0 // It stays valid when the return is lost and replayed.
 	return l.store.AppendRecord(due)

@@ -208,7 +208,7 @@ func (l *Linker) updateSale(sale *Record, receiptVoidTime int64, now time.Time) 
 			isApplied = true
 			continue
 		}
-		undo := buildUndo(effect, now)
+		undo := BuildUndo(effect, now)
 		if effect.Kind == KindCancellation {
 			undo = buildReinstatement(saleID, sale, effect, now)
 			sale = undo
@@ -261,8 +261,8 @@ func (l *Linker) mayCancel(void, sale *Record) bool {
 		!l.store.WasRefunded(void, sale)
 }
 
-// buildUndo returns the record that reverses effect, a refund.
-func buildUndo(effect *Record, now time.Time) *Record {
+// BuildUndo returns the record that reverses effect, a refund.
+func BuildUndo(effect *Record, now time.Time) *Record {
 	undo := *effect
 	undo.ID, undo.ContentHash, undo.IsCopy, undo.SuffixBytes = "", 0, false, 0
 	undo.IsUndo, undo.TargetSequence, undo.ReceivedAt, undo.Lines = true, effect.Sequence, now, negateLines(effect.Lines)
@@ -271,7 +271,7 @@ func buildUndo(effect *Record, now time.Time) *Record {
 
 // buildReinstatement returns the copy of sale that reverses cancellation.
 func buildReinstatement(saleID string, sale, cancellation *Record, now time.Time) *Record {
-	undo := buildUndo(sale, now)
+	undo := BuildUndo(sale, now)
 	undo.OriginalID, undo.Lines, undo.SaleDay = saleID, sale.Lines, cancellation.Day
 	undo.TargetSequence = cancellation.Sequence
 	return undo

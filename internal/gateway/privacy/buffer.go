@@ -111,6 +111,13 @@ func (e *entry) getValues(l *line) cell.Values {
 	return l.ToSales()
 }
 
+func (e *entry) sumLines() (sum basket.Amount) {
+	for _, l := range e.lines {
+		sum = sum.Add(l.Amount)
+	}
+	return sum
+}
+
 // reduceToTotal discards the entry's hour and categories.
 func (e *entry) reduceToTotal() {
 	var total basket.Amount
@@ -216,7 +223,7 @@ func (b *Buffer) applyArrival(added *arrival) {
 		b.lastSequence, b.lastReceivedAt = added.sequence, added.receivedAt
 		added.followsEarlyClose = slices.Contains(b.earlyClosedDays, added.day)
 		b.sales = append(b.sales, added.entry)
-		b.addReserveCents(&added.entry, added.sumCents())
+		b.addReserveCents(&added.entry, added.sumLines().Cents)
 	case returnArrival:
 		b.lastReceivedAt = added.receivedAt
 		b.linkedRefunds = append(b.linkedRefunds, added.linkedRefunds...)
@@ -225,7 +232,7 @@ func (b *Buffer) applyArrival(added *arrival) {
 		}
 	case cancellationArrival:
 		index, _ := b.findSale(added.sequence)
-		b.addReserveCents(&b.sales[index], -b.sales[index].sumCents())
+		b.addReserveCents(&b.sales[index], -b.sales[index].sumLines().Cents)
 		b.cancelledSales[added.sequence] = true
 	}
 }

@@ -43,7 +43,7 @@ func (b *Buffer) addReserveCents(sale *entry, cents int64) {
 func (b *Buffer) isNeededInReserve(sale *entry) bool {
 	buyers := b.reserveBuyers[sale.day]
 	cents, isBuyer := buyers[b.resolveShopper(sale.shopper, sale.sequence)]
-	return isBuyer && len(buyers) == b.catalog.Privacy.MinShoppers && cents == sale.sumCents()
+	return isBuyer && len(buyers) == b.catalog.Privacy.MinShoppers && cents == sale.sumLines().Cents
 }
 
 // deferredReserve stands for reserveBuyers during DeferArrivals. It counts each cancellation as the loss of a buyer.
@@ -70,7 +70,7 @@ func (b *Buffer) newDeferredReserve(planned *run) deferredReserve {
 	for index := range b.sales {
 		sale := &b.sales[index]
 		buyer := b.resolveShopper(sale.shopper, sale.sequence)
-		if buyers[sale.day] != nil && isOpen(sale) && buyer != basket.Anonymous && sale.sumCents() != 0 {
+		if buyers[sale.day] != nil && isOpen(sale) && buyer != basket.Anonymous && sale.sumLines().Cents != 0 {
 			buyers[sale.day][buyer], reserve.saleDays[sale.sequence] = true, sale.day
 		}
 	}
@@ -89,11 +89,4 @@ func (r deferredReserve) removeSale(sequence uint64) {
 	if day, found := r.saleDays[sequence]; found {
 		r.spareCounts[day]--
 	}
-}
-
-func (e *entry) sumCents() (cents int64) {
-	for _, l := range e.lines {
-		cents += l.Cents
-	}
-	return cents
 }

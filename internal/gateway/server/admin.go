@@ -174,14 +174,26 @@ func (s *server) listTransactions(writer http.ResponseWriter, request *http.Requ
 	if err := s.checkImporter(request, body.Dates); err != nil {
 		return nil, err
 	}
-	if !s.isLocal(request) {
-		return nil, refusal.New(refusal.Forbidden, "%s is served only to a caller on the store's machine, with the "+
-			"admin.token in the gateway's data directory", request.URL.Path)
-	}
-	if decodeError != nil {
-		return nil, decodeError
+	if err := cmp.Or(s.requireLocal(request), decodeError); err != nil {
+		return nil, err
 	}
 	return s.Gateway.ListTransactions(body.Dates, body.Cursor)
+}
+
+func (s *server) removeTransactions(writer http.ResponseWriter, request *http.Request) (any, error) {
+	var options gateway.RemovalOptions
+	if err := cmp.Or(s.requireLocal(request), httpapi.DecodeJSON(writer, request, maxCommandBytes, &options)); err != nil {
+		return nil, err
+	}
+	return s.Gateway.RemoveTransactions(options)
+}
+
+func (s *server) requireLocal(request *http.Request) error {
+	if s.isLocal(request) {
+		return nil
+	}
+	return refusal.New(refusal.Forbidden, "%s is served only to a caller on the store's machine, with the "+
+		"admin.token in the gateway's data directory", request.URL.Path)
 }
 
 func parseDayRange(request *http.Request) (first, last cell.Day, err error) {

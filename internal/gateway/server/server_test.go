@@ -252,6 +252,7 @@ func TestOpenAPIFileMatchesRoutesAndReplies(t *testing.T) {
 		{"POST /v1/rejected", `{"rejected":[{"id":"r","date":"2027-01-06"}]}`}, {"GET /v1/rejected"},
 		{"POST /v1/rejected/resolve", `{"ids":["r"]}`}, {"POST /v1/rejected/resubmit"}, {closePattern, `{"footfall":1}`},
 		{"POST /v1/days/unverified", `{"dates":["2027-01-06"]}`},
+		{"POST /v1/transactions/remove", `{"dates":["2027-01-07"],"id_prefix":"none"}`},
 		{"POST /v1/days/close", `{"days":{"2027-01-05":{},"2027-01-06":{"footfall":1}}}`},
 		{"DELETE /v1/gaps" + days}, {"GET /healthz"}, {"GET /readyz"}, {"GET /metrics"},
 	} {
