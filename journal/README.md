@@ -86,6 +86,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Cutting the cost of a storm](decisions/ingest-cost.md)
 - [Leaving a paused replica fast, and a busy one never](decisions/ingest-overload.md)
 - [Pacing ingest while pages wait](decisions/ingest-pacing.md)
+- [Shares of the cores in place of deadlines](decisions/core-shares.md)
 - [Keeping cores free for reads in a storm](decisions/ingest-slots.md)
 - [Mass reconnect](decisions/mass-reconnect.md)
 - [One protocol version, and only the previous release beside this one](decisions/protocol-version.md)

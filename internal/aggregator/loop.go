@@ -71,7 +71,7 @@ func (n *Node) updateCore(update func()) {
 		n.sessions.stopRestored(*n.restored.Swap(restored), *restored)
 	}
 	n.core.Flush()
-	n.config.Budget.SetLiveBurst(n.core.HasLiveBurst())
+	n.config.Budget.SetLiveDemand(n.core.GetLiveDemand())
 	n.isServing.Store(n.core.IsServing())
 	if n.isServing.Load() && n.servingSince.Load() == nil {
 		n.servingSince.Store(new(time.Now()))

@@ -7,8 +7,8 @@ import (
 )
 
 // maxPendingConnections bounds the connections whose handshake has not ended, and so their descriptors and memory. It
-// holds the full handshake queue, and three times as many handshakes that wait for a slow link.
-const maxPendingConnections = 4 * maxQueuedHandshakes
+// holds the full handshake queue, and as many handshakes that wait for a slow link.
+const maxPendingConnections = 2 * maxQueuedHandshakes
 
 // pendingSet holds the connections whose handshake has not ended, oldest first. The zero value is empty.
 type pendingSet struct {

@@ -4,59 +4,119 @@ import (
 	"context"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/share"
 	"github.com/storesum/storesum/internal/cores"
 )
 
 const (
-	// ingestIdleDelay is the time without a request after which ingest may use half of the cores.
-	ingestIdleDelay = time.Second
-	// After a wait of maxIngestWait for a permit, in which the node was never idle, it may too, for ingestIdleDelay. The
-	// holder then shares its core with many threads, and gateways would time out.
-	maxIngestWait = 100 * time.Millisecond
-	// maxIngestPause is the longest that ingest waits for requests. It is under the time after which peers take a replica
-	// for stalled.
-	maxIngestPause = 24 * time.Millisecond
 	// joinLead is how much earlier than a join a gateway's step must have arrived to go before it.
 	joinLead = 200 * time.Millisecond
-	// busyHandshakeInterval leaves handshakes a twentieth of a core.
-	busyHandshakeInterval = 8 * time.Millisecond
+	// After a wait of maxIngestWait for a permit on a node with queued requests, the holder shares its core with many
+	// threads, and gateways would time out without more processors.
+	maxIngestWait = 100 * time.Millisecond
+	// sharePollInterval is how often a new handshake asks for its share again.
+	sharePollInterval = time.Millisecond
 )
 
-// AcquireIngestPermit waits, in order of arrival, for the right to compute a handshake's flight or a read from a
-// gateway. Those take under a millisecond. A quarter of the cores have a permit, and the network and the log then take
-// as much again, so a read finds an idle core in a storm. While there are no reads, half have one. A holder that blocks
-// or computes for longer than leaseDuration loses its permit, so neither a large delta nor a stalled disk or connection
-// delays the others. See journal/decisions/ingest-slots.md.
-func (b *Budget) AcquireIngestPermit() (release func()) { return b.acquireIngestPermit(time.Now()) }
-
-// AcquireJoinPermit is AcquireIngestPermit for a join. Read barriers can be waiting for that, so it goes ahead of the
-// thousands of gateways that queue in a storm.
-func (b *Budget) AcquireJoinPermit() (release func()) {
-	return b.acquireIngestPermit(time.Now().Add(-joinLead))
+func (b *Budget) getDemand() share.Demand {
+	return share.Demand{PageDelay: b.GetBacklog(), HasLiveBurst: b.hasLiveBurst.Load()}
 }
 
-func (b *Budget) acquireIngestPermit(orderTime time.Time) (release func()) {
-	arrival, coresPerPermit := time.Now(), 2
-	if arrival.Sub(time.Unix(0, b.lastRequestTime.Load())) < ingestIdleDelay &&
-		arrival.Sub(time.Unix(0, b.lastLongIngestWaitTime.Load())) > ingestIdleDelay {
-		coresPerPermit = 4
+// CanStartIngest reports whether a push or a handshake of class may start. Work that has started is never delayed for
+// its share, since read barriers and other replicas can be waiting for it.
+func (b *Budget) CanStartIngest(class share.Class) bool {
+	demand := b.getDemand()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.ledger.CanStart(class, time.Since(b.startTime), demand)
+}
+
+func (b *Budget) chargeIngest(class share.Class, cpuTime time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.ledger.Charge(class, time.Since(b.startTime), cpuTime)
+}
+
+// getPushClass returns the class that pays for pushes. One publication covers pushes of both classes and of all
+// replicas, so their cost goes to the class that this node is mainly admitting.
+func (b *Budget) getPushClass() share.Class {
+	if b.hasLivePushes.Load() {
+		return share.Live
 	}
-	b.ingestPermits.setCapacity(max(1, b.GetPermitCount(Interactive)/coresPerPermit))
-	_ = b.ingestPermits.acquirePermit(context.Background(), orderTime) // It fails only if its context ends.
-	if busyDuration := b.awaitPause(); min(busyDuration, time.Since(arrival)) > maxIngestWait {
-		b.lastLongIngestWaitTime.Store(time.Now().UnixNano())
+	return share.Backlog
+}
+
+// RunIngest charges the duration of work to ingest. It is for what pushes cause without a permit, such as the
+// maintenance of sums.
+func (b *Budget) RunIngest(work func()) {
+	start := time.Now()
+	work()
+	b.chargeIngest(b.getPushClass(), time.Since(start))
+}
+
+// AcquireIngestPermit waits, in order of arrival, for the right to compute a read from a gateway, which takes under a
+// millisecond. A holder that blocks or computes for longer than leaseDuration loses its permit, so neither a large
+// delta nor a stalled disk or connection delays the others. See journal/decisions/ingest-slots.md.
+func (b *Budget) AcquireIngestPermit() (release func()) {
+	return b.acquireIngestPermit(b.getPushClass(), 0)
+}
+
+// AcquireHandshakePermit is AcquireIngestPermit for a flight of a handshake.
+func (b *Budget) AcquireHandshakePermit() (release func()) {
+	return b.acquireIngestPermit(share.Backlog, 0)
+}
+
+// AwaitHandshakeShare returns once a new handshake may start. A connected store fails over to its standby connection,
+// so nearly all handshakes are those of stores that were offline.
+func (b *Budget) AwaitHandshakeShare(ctx context.Context) error {
+	for !b.CanStartIngest(share.Backlog) {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(sharePollInterval):
+		}
+	}
+	return nil
+}
+
+// RunJoin runs join under an ingest permit. Read barriers can be waiting for it, so it goes ahead of the thousands of
+// gateways that queue in a storm. Its time after the lease is charged too.
+func (b *Budget) RunJoin(join func()) {
+	class := b.getPushClass()
+	defer b.acquireIngestPermit(class, joinLead)()
+	start := time.Now()
+	join()
+	if overrun := time.Since(start) - leaseDuration; overrun > 0 {
+		b.chargeIngest(class, overrun)
+	}
+}
+
+// acquireIngestPermit charges class for the time until the release or the end of the lease.
+func (b *Budget) acquireIngestPermit(class share.Class, lead time.Duration) (release func()) {
+	arrival := time.Now()
+	_ = b.ingestPermits.acquirePermit(context.Background(), arrival.Add(-lead)) // It fails only if its context ends.
+	start, demand := time.Now(), b.getDemand()
+	b.ingestPermits.setCapacity(b.ledger.CountPermits(demand))
+	if start.Sub(arrival) > maxIngestWait && demand.PageDelay > 0 {
 		cores.ReportOverload()
 	}
-	lease := time.AfterFunc(leaseDuration, b.ingestPermits.releasePermit)
+	endPermit := func() {
+		b.ingestPermits.releasePermit()
+		b.chargeIngest(class, time.Since(start))
+	}
+	lease := time.AfterFunc(leaseDuration, endPermit)
 	return func() {
 		if lease.Stop() {
-			b.ingestPermits.releasePermit()
+			endPermit()
 		}
 	}
 }
 
-// SetLiveBurst records whether the releases of many connected stores are queued.
-func (b *Budget) SetLiveBurst(hasLiveBurst bool) { b.hasLiveBurst.Store(hasLiveBurst) }
+// SetLiveDemand records whether any live push is queued or being replicated, and whether many are queued.
+func (b *Budget) SetLiveDemand(hasLivePushes, hasLiveBurst bool) {
+	b.hasLivePushes.Store(hasLivePushes)
+	b.hasLiveBurst.Store(hasLiveBurst)
+}
 
 // IsAtPeak reports whether requests compete with a live burst. Work that no request and no connected store needs then
 // waits. See journal/decisions/page-path.md.
@@ -64,63 +124,11 @@ func (b *Budget) IsAtPeak() bool {
 	return b.hasLiveBurst.Load() && b.CountInteractiveRequests() >= max(2, b.GetPermitCount(Interactive)/2)
 }
 
-// PaceHandshake delays a gateway's new handshake at a peak. A connected store fails over to its standby connection, so
-// nearly all handshakes are those of stores that were offline.
-func (b *Budget) PaceHandshake() {
-	if b.IsAtPeak() {
-		time.Sleep(busyHandshakeInterval)
-	}
-}
-
-// addInteractive counts an interactive request. It requires mutex, as does removeInteractive.
-//
-// Ingest pauses for the first request after an idle time, which then has every core, and shards that do not change
-// during its barrier. The pause is at most twice that idle time, so ingest keeps a third of its share at any load, and
-// all of it on a node that is never idle.
-func (b *Budget) addInteractive() {
-	b.interactiveCount++
-	if b.interactiveCount == 1 {
-		b.busyTime, b.idle = time.Now(), make(chan struct{})
-	}
-}
-
-func (b *Budget) removeInteractive() {
-	b.interactiveCount--
-	if b.interactiveCount == 0 {
-		b.idleTime = time.Now()
-		close(b.idle)
-	}
-}
-
-// awaitPause waits for the end of ingest's pause, and returns how long the node has had requests without a break.
-func (b *Budget) awaitPause() (busyDuration time.Duration) {
-	b.mutex.Lock()
-	idleDuration, idle := b.busyTime.Sub(b.idleTime), b.idle
-	if b.interactiveCount > 0 {
-		busyDuration = time.Since(b.busyTime)
-	}
-	b.mutex.Unlock()
-	if remaining := 2*min(maxIngestPause/2, idleDuration) - busyDuration; remaining > 0 {
-		select {
-		case <-idle:
-		case <-time.After(remaining):
-		}
-	}
-	return busyDuration
-}
-
 // CountInteractiveRequests returns the number of interactive requests and sub-queries in progress.
 func (b *Budget) CountInteractiveRequests() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.interactiveCount
-}
-
-// IsShedding reports whether the node has just refused a request for lack of CPU time.
-func (b *Budget) IsShedding() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return time.Since(b.lastShedTime) < recoveryDuration
 }
 
 // IngestBytes bounds what gateways can make a node hold. Queries cannot use it, so they never stop ingest.

@@ -1,15 +1,18 @@
 package budget
 
 import (
-	"sync"
+	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/share"
 )
 
 func TestIngestPermitEndsAtReleaseOrAfterLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, start := New(4, nil), time.Now()
+		b, start := New(3, nil), time.Now()
 		expectElapsed := func(step string, expected time.Duration) {
 			t.Helper()
 			if elapsed := time.Since(start); elapsed != expected {
@@ -30,45 +33,6 @@ func TestIngestPermitEndsAtReleaseOrAfterLease(t *testing.T) {
 	})
 }
 
-func TestIngestKeepsAQuarterOfTheCoresWhileRequestsArrive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := New(8, nil)
-		countPermits := func() (count int) {
-			for start := time.Now(); time.Since(start) == 0; count++ {
-				b.AcquireIngestPermit()
-			}
-			return count - 1
-		}
-		reservation, err := b.AdmitRequest()
-		if err != nil {
-			t.Fatal(err)
-		}
-		reservation.Release()
-		busyCount := countPermits()
-		time.Sleep(ingestIdleDelay)
-		if idleCount := countPermits(); busyCount != 2 || idleCount != 4 {
-			t.Errorf("ingest has %d permits after a request and %d later, expected 2 and 4", busyCount, idleCount)
-		}
-	})
-}
-
-func TestLongWaitGivesIngestHalfOfTheCores(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := New(4, nil)
-		_, _ = b.AdmitRequest()
-		var group sync.WaitGroup
-		for range maxIngestWait/leaseDuration + 2 {
-			group.Go(func() { b.AcquireIngestPermit() })
-		}
-		group.Wait()
-		start := time.Now()
-		b.AcquireIngestPermit()
-		if time.Since(start) != 0 {
-			t.Errorf("the second permit came after %s, expected at once", time.Since(start))
-		}
-	})
-}
-
 func TestJoinsGoBeforeGatewaysWithoutStarvingThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, start := New(1, nil), time.Now()
@@ -80,7 +44,7 @@ func TestJoinsGoBeforeGatewaysWithoutStarvingThem(t *testing.T) {
 		}()
 		synctest.Wait()
 		for time.Since(start) < 2*joinLead {
-			b.AcquireJoinPermit()
+			b.acquireIngestPermit(share.Live, joinLead)
 		}
 		if delay := <-readDelays; delay < joinLead || delay > joinLead+2*leaseDuration {
 			t.Errorf("a read waited %s beside continuous joins, expected just over %s", delay, joinLead)
@@ -88,66 +52,69 @@ func TestJoinsGoBeforeGatewaysWithoutStarvingThem(t *testing.T) {
 	})
 }
 
-func TestIngestPausesForARequestAfterAnIdleTime(t *testing.T) {
-	const ms = time.Millisecond
-	for _, test := range []struct{ idleDuration, requestDuration, expectedPause time.Duration }{
-		{time.Second, 7 * ms, 7 * ms}, {time.Second, time.Second, maxIngestPause}, {3 * ms, time.Second, 6 * ms},
-		{0, time.Second, 0},
+// delayPages makes a request wait for a permit, with a long backlog, until the returned function is called.
+func delayPages(t *testing.T, b *Budget) (endDelay func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	reservation, err := b.AdmitRequest()
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.meanCost, b.permits[Interactive].usedCount = time.Second, b.GetPermitCount(Interactive)
+	go func() { _, _ = reservation.AcquirePermit(ctx, Interactive) }()
+	synctest.Wait()
+	return func() {
+		cancel()
+		synctest.Wait()
+	}
+}
+
+func TestIngestKeepsItsMinimumShareWhilePagesAreDelayed(t *testing.T) {
+	const stepDuration, runDuration = 20 * time.Millisecond, 10 * time.Second
+	compute := func() { time.Sleep(stepDuration) }
+	for name, runStep := range map[string]func(*Budget){
+		"join":        func(b *Budget) { b.RunJoin(compute) },
+		"publication": func(b *Budget) { b.RunIngest(compute) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			b := New(4, nil)
-			earlier, _ := b.AdmitRequest()
-			earlier.Release()
-			time.Sleep(test.idleDuration)
-			start := time.Now()
-			request, _ := b.AdmitRequest()
-			time.AfterFunc(test.requestDuration, request.Release)
-			second, _ := b.AdmitRequest()
-			second.Release()
-			b.AcquireJoinPermit()()
-			if pause := time.Since(start); pause != test.expectedPause {
-				t.Errorf("%+v: ingest paused for %s", test, pause)
+			b := New(2, nil)
+			b.SetLiveDemand(true, true)
+			measureCores := func() float64 {
+				var usedDuration time.Duration
+				for start := time.Now(); time.Since(start) < runDuration; {
+					if b.CanStartIngest(share.Live) {
+						runStep(b)
+						usedDuration += stepDuration
+					} else {
+						time.Sleep(time.Millisecond)
+					}
+				}
+				return usedDuration.Seconds() / runDuration.Seconds()
+			}
+			endDelay := delayPages(t, b)
+			busyCores := measureCores()
+			endDelay()
+			if idleCores := measureCores(); busyCores < 0.49 || busyCores > 0.51 || idleCores != 1 {
+				t.Errorf("%s: ingest used %.2f cores beside pages and %.2f after them, expected 0.5 and 1",
+					name, busyCores, idleCores)
 			}
 		})
 	}
 }
 
-func TestLongWaitOnAnIdleNodeGivesIngestNoMoreCores(t *testing.T) {
+func TestHandshakeWaitsForItsShareOnlyWhilePagesAreDelayed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := New(4, nil)
-		request, _ := b.AdmitRequest()
-		request.Release()
-		var group sync.WaitGroup
-		for range maxIngestWait/leaseDuration + 2 {
-			group.Go(func() { b.AcquireIngestPermit() })
+		b := New(1, nil)
+		b.AcquireHandshakePermit()
+		time.Sleep(2 * leaseDuration)
+		endDelay := delayPages(t, b)
+		ctx, cancel := context.WithTimeout(t.Context(), leaseDuration)
+		defer cancel()
+		if err := b.AwaitHandshakeShare(ctx); !errors.Is(err, context.DeadlineExceeded) || !b.CanStartIngest(share.Live) {
+			t.Errorf("AwaitHandshakeShare returned %v, expected %v, and no delay of Live", err, context.DeadlineExceeded)
 		}
-		group.Wait()
-		start := time.Now()
-		b.AcquireIngestPermit()
-		if time.Since(start) != leaseDuration {
-			t.Errorf("the second permit came after %s, expected after the first one's lease", time.Since(start))
-		}
-	})
-}
-
-func TestHandshakesArePacedOnlyWhileRequestsCompeteWithALiveBurst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := New(4, nil)
-		for requestCount := range 3 {
-			for _, hasLiveBurst := range []bool{false, true} {
-				start, expected := time.Now(), time.Duration(0)
-				if hasLiveBurst && requestCount == 2 {
-					expected = busyHandshakeInterval
-				}
-				b.SetLiveBurst(hasLiveBurst)
-				b.PaceHandshake()
-				if delay := time.Since(start); delay != expected {
-					t.Errorf("%d requests, hasLiveBurst %t: delay %s, expected %s", requestCount, hasLiveBurst, delay, expected)
-				}
-			}
-			if _, err := b.AdmitRequest(); err != nil {
-				t.Fatal(err)
-			}
+		endDelay()
+		if err := b.AwaitHandshakeShare(ctx); err != nil {
+			t.Errorf("AwaitHandshakeShare returned %v on an idle node", err)
 		}
 	})
 }

@@ -41,7 +41,7 @@ func (r *Reservation) Release() {
 	b.bulkCost -= r.bulkCost
 	b.inFlight.Dec()
 	if r.class == Interactive {
-		b.removeInteractive()
+		b.interactiveCount--
 		// The cap keeps one request that was paused while it held a permit from distorting the mean.
 		b.meanCost += (min(r.permitTime, 4*targetBacklog) - b.meanCost) / costAverageCount
 	}
@@ -130,7 +130,7 @@ func (r *Reservation) ReserveBulk(cost time.Duration) error {
 			return b.shedForCPU(Bulk, b.bulkCost/permitCount)
 		}
 		r.class = Bulk
-		b.removeInteractive()
+		b.interactiveCount--
 	}
 	r.bulkCost += cost
 	b.bulkCost += cost

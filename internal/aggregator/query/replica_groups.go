@@ -108,7 +108,7 @@ func (c *Coordinator) followPublications(ctx context.Context) {
 		}
 		// A read applies the changes that it needs. The others cost less after the peak, in larger batches.
 		if !c.budget.IsAtPeak() || time.Since(advanceTime) > maxFollowInterval {
-			c.advanceGroups()
+			c.budget.RunIngest(c.advanceGroups)
 			advanceTime = time.Now()
 		}
 	}

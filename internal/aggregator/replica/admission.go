@@ -3,42 +3,34 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 
-	"github.com/storesum/storesum/internal/aggregator/pace"
+	"github.com/storesum/storesum/internal/aggregator/share"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// minWindowBytes bounds the pushes that are being replicated. It is wide enough to keep the cores, the disk and the
-// network busy together. Its purpose is to keep the replicas close to each other in the order of their writes: a push
-// is acked when the last of them has written it. See journal/decisions/peer-batching.md.
-var minWindowBytes = [wire.PriorityCount]int{wire.PriorityLive: 160 << 10, wire.PriorityBacklog: 160 << 10}
-
-// drainTimes is how long a queue may take while queries are in progress. Without any, it drains as fast as it can.
-var drainTimes = [wire.PriorityCount]time.Duration{
-	wire.PriorityLive: 1300 * time.Millisecond, wire.PriorityBacklog: 7 * time.Second,
-}
-
 const (
-	// backlogSlowdown moves the backlog out of a storm's peak, which lasts while live pushes wait.
-	backlogSlowdown = 8
+	// minWindowBytes bounds the pushes of a class that are being replicated. It is wide enough to keep the cores, the disk
+	// and the network busy together. Its purpose is to keep the replicas close to each other in the order of their writes:
+	// a push is acked when the last of them has written it. See journal/decisions/peer-batching.md.
+	minWindowBytes = 160 << 10
 	// minLiveBurstBytes is about 50 releases.
 	minLiveBurstBytes = 256 << 10
 	// maxLiveAdvance is the most released time that a live push covers. A store that sends more was offline.
 	maxLiveAdvance = 3 * time.Hour
+	// A live push has at most maxLiveDayCount days and maxLiveBreakdownCellCount cells of breakdowns, which leaves room
+	// for an hour's usual late returns. One with more is a recall, or a day's close.
+	maxLiveDayCount, maxLiveBreakdownCellCount = 8, 32
 	// pushOverheadBytes is the fixed work and memory of a push, as the bytes of cells that cost the same.
 	pushOverheadBytes = 1 << 10
-	// saturatedWindowScale widens the windows while each step of a round waits for the scheduler. Ingest would otherwise
-	// leave its share of the cores unused.
-	saturatedWindowScale = 8
 	// maxWindowBytes bounds the other reasons to widen a window.
 	maxWindowBytes = 4 << 20
 	// A gateway that finds the queue full retries after one to two times retryDelay, about the time to drain it.
 	retryDelay = 2 * time.Second
 )
 
-// pushQueue holds the pushes of one priority.
+// pushQueue holds the pushes of one class.
 //
 // admittedBytes is the cost of the requests in state admissionGranted. Every request ends through releaseAdmission, or
 // the window would shrink for good.
@@ -47,7 +39,6 @@ type pushQueue struct {
 	// changes few shards, and their stores share its snapshots and sums. See journal/decisions/storm-cost.md.
 	sweep, arrivals             []*request
 	waitingBytes, admittedBytes int
-	pacer                       pace.Pacer
 	// distantWindowBytes is the window that the distance to a quorum calls for, as far as it has opened.
 	distantWindowBytes int
 }
@@ -62,20 +53,34 @@ const (
 
 func (r *request) getCostBytes() int { return r.size + pushOverheadBytes }
 
-// selectQueue returns the backlog queue for a large push, and for the small one of a store that has been offline.
-func (n *Node) selectQueue(r *request) *pushQueue {
-	heldThrough := r.session.store.summary.GetReleasedThrough()
-	advanceSeconds := r.message.GetPush().Summary.GetReleasedThrough() - heldThrough
-	if heldThrough > 0 && advanceSeconds > int64(maxLiveAdvance.Seconds()) {
-		return &n.pushQueues[wire.PriorityBacklog]
+func (n *Node) classifyPush(r *request) share.Class {
+	delta, heldThrough := r.message.GetPush(), r.session.store.summary.GetReleasedThrough()
+	wasOffline := heldThrough > 0 && delta.Summary.GetReleasedThrough()-heldThrough > int64(maxLiveAdvance.Seconds())
+	if wasOffline || n.getPriority(r.size) == wire.PriorityBacklog || len(delta.Blocks) > maxLiveDayCount ||
+		countBreakdownCells(delta) > maxLiveBreakdownCellCount {
+		return share.Backlog
 	}
-	return &n.pushQueues[n.getPriority(r.size)]
+	return share.Live
+}
+
+// countBreakdownCells ignores a malformed block, which the join rejects.
+func countBreakdownCells(delta *wire.Delta) (count int) {
+	buffer := make([]cell.Cell, 0, 128)
+	for _, block := range delta.Blocks {
+		cells, _ := cell.DecodeRows(buffer, cell.Day(block.Day), block.Cells)
+		for index := range cells {
+			if view := cells[index].View; view == cell.ViewBreakdownIn || view == cell.ViewWeeklyIn {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // queuePush makes r wait for the window. If the queue is full it refuses r, which loses nothing: the gateway keeps its
 // state. The retry delay is random, so that refused gateways do not return together.
 func (n *Node) queuePush(r *request) {
-	queue := n.selectQueue(r)
+	queue := &n.pushQueues[n.classifyPush(r)]
 	if queue.waitingBytes >= n.MaxQueuedPushBytes {
 		n.counters.ShedPushes++
 		delay := retryDelay + time.Duration(n.GetRandom()%uint64(retryDelay))
@@ -91,17 +96,12 @@ func (n *Node) queuePush(r *request) {
 // admitPushes fills the windows. While live pushes wait, the backlog advances one push at a time: a reconnect storm
 // neither delays the stores that are current nor starves.
 func (n *Node) admitPushes() {
-	live, backlog := &n.pushQueues[wire.PriorityLive], &n.pushQueues[wire.PriorityBacklog]
-	scale := 1
-	if live.waitingBytes+backlog.waitingBytes > 0 && n.IsSaturated() {
-		scale = saturatedWindowScale
-	}
-	n.fillWindow(wire.PriorityLive, max(scale*minWindowBytes[wire.PriorityLive], getLiveWindowBytes(live.waitingBytes),
-		live.distantWindowBytes))
+	live, backlog := &n.pushQueues[share.Live], &n.pushQueues[share.Backlog]
+	n.fillWindow(share.Live, max(minWindowBytes, getLiveWindowBytes(live.waitingBytes), live.distantWindowBytes))
 	if live.waitingBytes > 0 {
-		n.fillWindow(wire.PriorityBacklog, 1)
+		n.fillWindow(share.Backlog, 1)
 	} else {
-		n.fillWindow(wire.PriorityBacklog, max(scale*minWindowBytes[wire.PriorityBacklog], backlog.distantWindowBytes))
+		n.fillWindow(share.Backlog, max(minWindowBytes, backlog.distantWindowBytes))
 	}
 }
 
@@ -109,10 +109,10 @@ func (n *Node) admitPushes() {
 // for each tick of that time. It opens at the same rate: a burst would delay the probes behind it, and the acks would
 // repeat it in each round. See journal/decisions/sites.md.
 func (n *Node) widenWindows() {
-	for priority := range n.pushQueues {
-		queue, stepBytes := &n.pushQueues[priority], minWindowBytes[priority]
+	for class := range n.pushQueues {
+		queue := &n.pushQueues[class]
 		stepCount := 1 + int(2*n.quorumRoundTrip/TickInterval)
-		queue.distantWindowBytes = min(stepCount*stepBytes, queue.admittedBytes+stepBytes, maxWindowBytes)
+		queue.distantWindowBytes = min(stepCount*minWindowBytes, queue.admittedBytes+minWindowBytes, maxWindowBytes)
 	}
 }
 
@@ -124,17 +124,10 @@ func getLiveWindowBytes(waitingBytes int) int {
 }
 
 // fillWindow admits the next push while less than windowBytes is admitted. It ignores that push's size, or one larger
-// than the window would wait forever. While queries are in progress, it admits only the pushes that are due.
-func (n *Node) fillWindow(priority wire.Priority, windowBytes int) {
-	queue, drainTime := &n.pushQueues[priority], drainTimes[priority]
-	if priority == wire.PriorityBacklog && n.pushQueues[wire.PriorityLive].waitingBytes > 0 {
-		drainTime *= backlogSlowdown
-	}
-	for queue.waitingBytes > 0 && queue.admittedBytes < windowBytes {
-		now := n.GetTime()
-		if !queue.pacer.IsDue(now) && n.hasBusyQueries(now) {
-			return
-		}
+// than the window would wait forever.
+func (n *Node) fillWindow(class share.Class, windowBytes int) {
+	queue := &n.pushQueues[class]
+	for queue.waitingBytes > 0 && queue.admittedBytes < windowBytes && n.CanAdmit(class) {
 		if len(queue.sweep) == 0 {
 			queue.sweep, queue.arrivals = queue.arrivals, nil
 			slices.SortStableFunc(queue.sweep, func(a, b *request) int {
@@ -145,25 +138,17 @@ func (n *Node) fillWindow(priority wire.Priority, windowBytes int) {
 		queue.sweep[0], queue.sweep = nil, queue.sweep[1:]
 		queue.waitingBytes -= r.getCostBytes()
 		if r.admission == admissionQueued {
-			r.admission, r.admittedAt = admissionGranted, now
-			queue.pacer.RecordEntry(now, drainTime, r.getCostBytes(), queue.waitingBytes)
+			r.admission, r.admittedAt = admissionGranted, n.GetTime()
 			queue.admittedBytes += r.getCostBytes()
 			n.advanceRequest(r.session)
 		}
 	}
 }
 
-// HasLiveBurst reports whether the pushes of many current stores are waiting for admission.
-func (n *Node) HasLiveBurst() bool {
-	return n.pushQueues[wire.PriorityLive].waitingBytes >= minLiveBurstBytes
-}
-
-// hasBusyQueries reports whether a query needs the cores. One whose barrier is still crossing to another site does not.
-func (n *Node) hasBusyQueries(now time.Duration) bool {
-	waitingCount := len(n.barriers) - sort.Search(len(n.barriers), func(index int) bool {
-		return n.barriers[index].startedAt+n.quorumRoundTrip > now+TickInterval
-	})
-	return n.CountQueries != nil && n.CountQueries() > waitingCount
+// GetLiveDemand reports whether any live push is queued or admitted, and whether many are queued.
+func (n *Node) GetLiveDemand() (hasLivePushes, hasLiveBurst bool) {
+	live := &n.pushQueues[share.Live]
+	return live.waitingBytes+live.admittedBytes > 0, live.waitingBytes >= minLiveBurstBytes
 }
 
 // releaseAdmission takes r out of the window. A queued r stays in its queue, which skips it, because a removal from the

@@ -1,49 +1,67 @@
 package replica
 
 import (
+	"slices"
 	"testing"
-	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/share"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-func TestPushesArePacedOnlyWhileQueriesAreInProgress(t *testing.T) {
-	const storeCount = 4000
-	drainTime := drainTimes[wire.PriorityLive]
-	for queryCount, expected := range []time.Duration{0, drainTime} {
-		s := newStalledNode(storeCount)
-		s.node.CountQueries, s.node.MaxQueuedPushBytes = func() int { return queryCount }, 1<<30
-		for store := range chain.StoreCode(storeCount) {
-			s.sendPush(store, nil)
-		}
-		if !s.node.HasLiveBurst() {
-			t.Errorf("HasLiveBurst is false with %d queued pushes", storeCount)
-		}
-		for index := range storeCount {
-			for index == len(s.operations) && s.now < time.Minute {
-				s.now += TickInterval
-				s.node.Flush()
-			}
-			s.operations[index](crdt.ErrInvalid) // A refusal frees the window without a publication.
-			s.node.Flush()
-		}
-		if s.node.HasLiveBurst() {
-			t.Error("HasLiveBurst is true with an empty queue")
-		}
-		if s.now > expected*101/100 || s.now < expected*9/10 {
-			t.Errorf("with %d queries the queue drained in %s, expected about %s", queryCount, s.now, expected)
-		}
+func TestPushStartsOnlyWithinTheShareOfItsClass(t *testing.T) {
+	const liveCount = minLiveBurstBytes / pushOverheadBytes
+	s := newStalledNode(liveCount + 1)
+	s.isBlocked = [...]bool{true, true}
+	for store := range chain.StoreCode(liveCount) {
+		s.sendPush(store, nil)
+	}
+	s.sendPush(liveCount, make([]byte, 2*maxLiveBytes))
+	s.requireOperationCount(t, 0)
+	if hasLivePushes, hasLiveBurst := s.node.GetLiveDemand(); !hasLivePushes || !hasLiveBurst {
+		t.Errorf("GetLiveDemand returned %t and %t with %d queued pushes", hasLivePushes, hasLiveBurst, liveCount)
+	}
+	s.isBlocked[share.Backlog] = false
+	s.node.Flush()
+	if expected := []chain.StoreCode{liveCount}; !slices.Equal(s.appliedStores, expected) {
+		t.Errorf("the applied stores are %v, expected %v", s.appliedStores, expected)
+	}
+	s.isBlocked[share.Live] = false
+	s.node.Flush()
+	if _, hasLiveBurst := s.node.GetLiveDemand(); hasLiveBurst || len(s.appliedStores) < liveCount/2 {
+		t.Errorf("%d pushes have started and hasLiveBurst=%t, expected a full window", len(s.appliedStores), hasLiveBurst)
 	}
 }
 
-func TestSmallPushAfterAnOutageIsBacklog(t *testing.T) {
-	n, session := &Node{}, &Session{store: &store{summary: &wire.Summary{ReleasedThrough: 3600}}}
-	for hourCount, expected := range map[int64]wire.Priority{1: wire.PriorityLive, 9: wire.PriorityBacklog} {
-		push := &wire.GatewayMessage_Push{Push: &wire.Delta{Summary: &wire.Summary{ReleasedThrough: 3600 * (1 + hourCount)}}}
-		if n.selectQueue(&request{session: session, message: &wire.GatewayMessage{Body: push}}) != &n.pushQueues[expected] {
-			t.Errorf("a push of %d hours is not in the queue of priority %v", hourCount, expected)
+func TestOnlyTheLatestHourIsLive(t *testing.T) {
+	for name, test := range map[string]struct {
+		hourCount, dayCount, cellCount int
+		view                           cell.View
+		expected                       share.Class
+	}{
+		"an announcement":    {0, 0, 0, cell.ViewPartition, share.Live},
+		"an hour":            {1, 1, 300, cell.ViewPartition, share.Live},
+		"a few late returns": {1, 4, 2, cell.ViewBreakdownIn, share.Live},
+		"an outage":          {9, 1, 10, cell.ViewPartition, share.Backlog},
+		"a day's close":      {1, 1, 100, cell.ViewBreakdownIn, share.Backlog},
+		"a week's close":     {1, 1, 100, cell.ViewWeeklyIn, share.Backlog},
+		"a recall":           {1, 30, 2, cell.ViewPartition, share.Backlog},
+	} {
+		cells := make([]cell.Cell, test.cellCount)
+		for index := range cells {
+			cells[index].View, cells[index].Product = test.view, cell.Product(index)
+		}
+		delta := &wire.Delta{Summary: &wire.Summary{ReleasedThrough: 3600 * int64(1+test.hourCount)}}
+		for day := range int32(test.dayCount) {
+			delta.Blocks = append(delta.Blocks, &wire.Block{Day: day, Cells: cell.AppendRows(nil, cells)})
+		}
+		r := &request{
+			session: &Session{store: &store{summary: &wire.Summary{ReleasedThrough: 3600}}},
+			message: &wire.GatewayMessage{Body: &wire.GatewayMessage_Push{Push: delta}}, size: getDeltaSize(delta),
+		}
+		if class := (&Node{}).classifyPush(r); class != test.expected {
+			t.Errorf("%s has the class %d, expected %d", name, class, test.expected)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/share"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
@@ -24,7 +25,8 @@ type stalledNode struct {
 	replies    []*wire.AggregatorMessage
 	// appliedStores holds the store of each call of Apply.
 	appliedStores []chain.StoreCode
-	isSaturated   bool
+	// isBlocked is the opposite of what Config.CanAdmit returns.
+	isBlocked [share.ClassCount]bool
 }
 
 func newStalledNode(storeCount int, peerIDs ...string) *stalledNode {
@@ -42,7 +44,7 @@ func newStalledNode(storeCount int, peerIDs ...string) *stalledNode {
 	s.node = NewNode(Config{
 		ID: "a", Disk: s, Network: s, GetRandom: rand.New(rand.NewPCG(1, 1)).Uint64, Logger: slog.New(slog.DiscardHandler),
 		GetTime: func() time.Duration { return s.now }, MaxQueuedPushBytes: maxQueuedPushBytes,
-		IsSaturated: func() bool { return s.isSaturated },
+		CanAdmit: func(class share.Class) bool { return !s.isBlocked[class] },
 	}, catalog, 1)
 	return s
 }
@@ -129,7 +131,7 @@ func TestFullBacklogIsToldWhenToRetryAndDelaysNoLivePush(t *testing.T) {
 }
 
 func TestPushesAreAdmittedInSweepsByShard(t *testing.T) {
-	s, cells := newStalledNode(7), make([]byte, minWindowBytes[wire.PriorityBacklog])
+	s, cells := newStalledNode(7), make([]byte, minWindowBytes)
 	for _, store := range []chain.StoreCode{0, 3, 4, 1, 2} {
 		s.sendPush(store, cells)
 	}
@@ -143,18 +145,6 @@ func TestPushesAreAdmittedInSweepsByShard(t *testing.T) {
 	if expected := []chain.StoreCode{0, 4, 2, 3, 1, 6}; !slices.Equal(s.appliedStores, expected) {
 		t.Errorf("the order of the stores is %v, expected %v", s.appliedStores, expected)
 	}
-}
-
-func TestSaturationWidensTheWindow(t *testing.T) {
-	const storeCount = 2 * saturatedWindowScale
-	s, cells := newStalledNode(storeCount), make([]byte, minWindowBytes[wire.PriorityBacklog])
-	for store := range chain.StoreCode(storeCount) {
-		s.sendPush(store, cells)
-	}
-	s.requireOperationCount(t, 1)
-	s.isSaturated = true
-	s.node.Flush()
-	s.requireOperationCount(t, saturatedWindowScale)
 }
 
 func TestMalformedPeerStateChangesNothing(t *testing.T) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/storesum/storesum/internal/aggregator/share"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -16,10 +17,10 @@ func TestHourOfEveryCategoryIsLive(t *testing.T) {
 	for _, categoryCount := range []int{500, 2000, 5000, chain.MaxProducts} {
 		n := &Node{catalog: &chain.Catalog{Products: make([]chain.Product, categoryCount)}}
 		// A push of the latest hour can also carry a day of corrections.
-		for hourCount, expected := range map[int]wire.Priority{1: wire.PriorityLive, 24: wire.PriorityBacklog} {
+		for hourCount, expected := range map[int]share.Class{1: share.Live, 24: share.Backlog} {
 			size := hourCount * categoryCount * hourBytesPerCategory
-			if n.selectQueue(&request{session: session, message: push, size: size}) != &n.pushQueues[expected] {
-				t.Errorf("%d hours of %d categories are not in the queue of priority %v", hourCount, categoryCount, expected)
+			if n.classifyPush(&request{session: session, message: push, size: size}) != expected {
+				t.Errorf("%d hours of %d categories are not of class %d", hourCount, categoryCount, expected)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/repair"
 	"github.com/storesum/storesum/internal/aggregator/replica"
+	"github.com/storesum/storesum/internal/aggregator/share"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
@@ -48,6 +49,8 @@ type process struct {
 	// hasLatentDamage is set from the corruption of a file until the node has handled it.
 	hasLatentDamage bool
 	restored        replica.RestoredStores // As of the last step.
+	// outrankedUntil is when each class of ingest may start pushes again.
+	outrankedUntil [share.ClassCount]time.Duration
 }
 
 func newAggregator(w *world, id string) *aggregator {
@@ -87,7 +90,7 @@ func (a *aggregator) startProcess() {
 	p.node = replica.NewNode(replica.Config{
 		ID: a.id, Disk: p, Network: p, SavedState: a.savedState, GetRandom: w.random.Uint64, Logger: discardLogger,
 		GetTime: func() time.Duration { return w.now }, MaxQueuedPushBytes: 128 << 20,
-		IsSaturated: func() bool { return false }, SoleReplicaDelay: 700 * time.Millisecond,
+		CanAdmit: p.canAdmit, SoleReplicaDelay: 700 * time.Millisecond,
 	}, a.catalog, a.catalog.Placement.Number)
 	p.readRecords()
 	w.scheduleRepeatedly(60*time.Millisecond, func() bool {
