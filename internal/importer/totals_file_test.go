@@ -36,6 +36,7 @@ func TestSpellingsOfATotalsFile(t *testing.T) {
 		"with midnight":   replace("2026-12-20", "12/20/2026 0:00", "2026-12-21", "12/21/2026 0:00"),
 		"grouped":         replace("123450", `"123,450"`, "1200", "1.200", "600", "(600)", ",0,", ",-,", "900", "900.0"),
 		"major units":     "Footfall;Date;Sales;Refunds\n1200;2026-12-20;$1.234,50;-6,00\n3;2026-12-21;9;\n",
+		"exponent":        replace("123450", "1.23450E+05"),
 		"several stores":  "store," + replace("\n2026", "\nS0001,2026") + "S0002,2026-12-20,5,0,1\n",
 	} {
 		if totals, err := readTotalsContent(t, content); fmt.Sprint(totals) != expected {

@@ -145,6 +145,13 @@ func (r *csvReader) parseTotal(text string, decimalCount int) (int64, error) {
 	if mapping.IsAmbiguousNumber(text) && decimalCount != groupLength && strings.Contains(text, separator) {
 		separator = strings.Trim(".,", separator)
 	}
+	expanded, err := mapping.ExpandExponent(text, decimalCount)
+	if err != nil {
+		return 0, err
+	}
+	if expanded != "" {
+		text, separator = expanded, "."
+	}
 	number, err := mapping.ParseDecimal(text, separator)
 	if err != nil {
 		return 0, err

@@ -44,3 +44,14 @@ func TestParseTimestampReadsOtherSeparatorsOfATimeOfDay(t *testing.T) {
 		}
 	}
 }
+
+func FuzzNormalizeTimeOfDay(f *testing.F) {
+	f.Add("3.2.2025 klo 9.00.01")
+	f.Add("2025-02-03T09h05+01:00")
+	f.Fuzz(func(t *testing.T, text string) {
+		getDigits := func(text string) string { return strings.Join(strings.FieldsFunc(text, isNotDigit), "") }
+		if normalized := NormalizeTimeOfDay(text); getDigits(normalized) != getDigits(text) {
+			t.Errorf("%q becomes %q, with other digits", text, normalized)
+		}
+	})
+}
