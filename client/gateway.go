@@ -59,6 +59,14 @@ type RelayStatus struct {
 	PeerError        string    `json:"peer_error,omitempty"`
 	GatewayError     string    `json:"gateway_error,omitempty"`
 	WatchError       string    `json:"watch_error,omitempty"`
+	// UnverifiedDays has the ended days of a watched directory whose control totals no gateway has accepted.
+	UnverifiedDays []UnverifiedDay `json:"unverified_days,omitempty"`
+}
+
+// UnverifiedDay says what a business day lacks, such as the totals of some tills.
+type UnverifiedDay struct {
+	Date   string `json:"date"`
+	Reason string `json:"reason"`
 }
 
 // Rejection describes one rejected transaction.

@@ -72,7 +72,10 @@ func init() {
 		"start a simulated clock at this RFC 3339 time; POST /v1/clock advances it")
 	flags.StringVar(&options.watch.Directory, "watch-directory", "",
 		"directory in which tills append and rotate JSON Lines, CSV or POSLog files")
-	flags.StringVar(&options.watch.Pattern, "watch-pattern", "*", "shell pattern of the names to read in that directory")
+	flags.StringArrayVar(&options.watch.Patterns, "watch-pattern", []string{"*"},
+		"shell pattern of the journals and totals files in that directory, in any letter case (repeatable)")
+	flags.StringSliceVar(&options.watch.Tills, "watch-tills", nil,
+		"the tills whose daily totals close a day, as in 1,2,3 (default: one row for the whole store)")
 	flags.DurationVar(&options.watch.IdleTimeout, "watch-idle-timeout", 0,
 		"assert that no till pauses this long inside a CSV receipt (default: a lane's last one waits for the night)")
 	flags.StringVar(&options.mappingPath, "mapping", "", "mapping file, required for CSV and POSLog")

@@ -20,8 +20,6 @@ import (
 type JournalReceipt struct {
 	ID   string
 	Time time.Time
-	// PossibleTimes has its time under each date_order.
-	PossibleTimes []time.Time
 	// Lane and Number identify it under any receipt_scope. Number is empty for a JSON line, whose id no mapping derives.
 	Lane, Number string
 	// Lines has its transactions. Those of a rejected receipt are from EncodeGapLine, and a cancelled one has none.
@@ -35,22 +33,18 @@ type JournalReceipt struct {
 	IsPredecessor func(time.Time) bool
 	// IsLinked is set if a transaction of this read voids or returns it in a POSLog file.
 	IsLinked bool
-	// MayBeRounded is set if a spreadsheet can have replaced the last digits of Number.
-	MayBeRounded bool
 	// RejectionCode is empty unless it is rejected. The rejection's message can quote a shopper id, and is left out.
 	RejectionCode string
-	// IsUndated is set if it has no readable time. Time is then that of the read.
+	// IsUndated is set if it has no readable time. It then has no Lines, and only control totals show what is missing.
 	IsUndated bool
-	Anchor    JournalAnchor
 	// RefundTimes has the starts of the first and last possible days of a rejected one that can refund any receipt.
 	RefundTimes []time.Time
 	// MayGrow is set if the till can still append rows of this receipt.
 	MayGrow bool
 	// LacksSeconds is set if no time of the file so far has seconds.
 	LacksSeconds bool
-	// Offset and FileLine are those of its first row.
-	Offset             int64
-	FileLine, RowCount int
+	// FileLine is that of its first row.
+	FileLine int
 
 	records []journalRecord
 	// categoryHash is that of the catalog in which its categories were looked up.
@@ -68,12 +62,8 @@ type Journal struct {
 	// HasMore is set if the file continues. Otherwise HasPartialRecord is set if it ends inside a row, line or element.
 	HasMore, HasPartialRecord bool
 	IsArchive                 bool
-	// UnlistedTimes has the time of each skipped record whose store value the mapping does not list, or the zero time.
-	UnlistedTimes []time.Time
 	// TaxDay advances that of the request, unless it is 0.
 	TaxDay cell.Day
-	// LeadingNULCount is the number of NUL bytes that precede the file's text.
-	LeadingNULCount int64
 }
 
 // JournalState says what a till can still add to a CSV file.
@@ -110,7 +100,7 @@ type JournalRequest struct {
 func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (journal Journal, err error) {
 	request.StepBytes = cmp.Or(request.StepBytes, defaultStepBytes)
 	if request.IsLegacy {
-		request.StepBytes = maxJournalBytes
+		request.StepBytes = MaxJournalBytes
 	}
 	shared, err := mapping.NewSettings(request.Catalog, request.Mapping)
 	if err != nil {
@@ -121,7 +111,6 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 		return journal, err
 	}
 	journal = Journal{Next: request.Position, HasMore: w.hasMore, HasPartialRecord: w.isCut, IsArchive: w.isArchive}
-	journal.LeadingNULCount = int64(w.nulCount)
 	if len(bytes.TrimSpace(w.text)) == 0 && !w.hasMore {
 		return journal, nil
 	}
@@ -150,7 +139,6 @@ func ReadJournal(ctx context.Context, input io.Reader, request JournalRequest) (
 	}
 	for _, value := range slices.Sorted(maps.Keys(p.source.UnlistedStores)) {
 		journal.Next.UnlistedStore = cmp.Or(journal.Next.UnlistedStore, fmt.Sprintf("%.40s", value))
-		journal.UnlistedTimes = append(journal.UnlistedTimes, p.source.UnlistedStores[value]...)
 	}
 	i.rejectImplausibleDates(request.Now, false) // A gateway keeps a future receipt, and flags its stated day.
 	journal.Receipts, journal.HasPartialRecord = i.listJournalReceipts(p, request.Now), p.hasPartialRecord || w.isCut
@@ -185,13 +173,11 @@ func parseWindow(
 		}
 	}
 	parse := func(text []byte) (*receipt.Source, error) {
-		s := receipt.NewSource(ctx, shared, path)
+		s := w.newSource(ctx, shared, path, text)
 		if len(bytes.TrimSpace(text)) == 0 {
 			return s, nil
-		} else if w.isDecoded { // The mark overrides the mapping's encoding.
-			text = append([]byte("\ufeff"), text...)
 		}
-		s.File, s.IsJournal, s.HasOwnStore = bytes.NewReader(text), true, position.HasOwnStore || w.hasMore
+		s.IsJournal, s.HasOwnStore = true, position.HasOwnStore || w.hasMore
 		return s, s.ReadContent(func(s *receipt.Source) error { return readExport(s, position.Format) })
 	}
 	inherits := false
@@ -232,7 +218,7 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 		// A watcher keeps the fingerprint by which it recognizes the repeat for only a few days longer.
 		added.isTentative = added.isTentative && added.Time.After(now.AddDate(0, 0, -3*i.Catalog.CorrectionWindowDays))
 		slices.SortFunc(added.records, func(a, b journalRecord) int { return a.start - b.start })
-		added.Lane, added.RowCount = cmp.Or(added.records[0].Lane, receipt.ParseID(added.ID).Lane), len(lines)
+		added.Lane = cmp.Or(added.records[0].Lane, receipt.ParseID(added.ID).Lane)
 		receipts = append(receipts, added)
 	}
 	for _, e := range slices.Concat(i.entries, i.conflictingLines, i.emptyEntries) {
@@ -244,24 +230,25 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 			}
 		}
 		if e.IsReceipt() {
-			added.Number, added.PossibleTimes = receipt.ParseID(e.ID).Number, e.ListPossibleTimes()
-			added.MayBeRounded = !e.Source.HasExactNumber && receipt.IsPossiblyRounded(added.Number)
+			added.Number = receipt.ParseID(e.ID).Number
 			added.IsPredecessor, added.categoryHash = e.IsPredecessor, i.Index.GetCategoryHash()
 		}
 		addReceipt(added, e.FileLines)
 	}
-	listDays, identifyRejection := i.newDayLister(i.GetBusinessDay(now)), i.newRejectionIdentifier(p)
+	listDays := i.newDayLister(i.GetBusinessDay(now))
 	for _, r := range i.rejections {
 		added := JournalReceipt{ID: r.ID, Time: cmp.Or(r.Time, now), RejectionCode: r.Code, IsUndated: r.Time.IsZero()}
-		days := listDays(&r)
-		if r.Time.IsZero() && len(i.entries) == 0 { // A nightly export has the day before.
-			days = append(days, i.GetBusinessDay(now)-1)
+		if added.IsUndated {
+			addReceipt(added, r.Lines)
+			continue
+		}
+		days, cause := listDays(&r), r.ReportID
+		if r.ID == "" { // Its report id depends on its line in the window.
+			cause = r.Time.UTC().String()
 		}
 		if r.LacksOriginal && len(days) > 0 {
 			added.RefundTimes = []time.Time{getDayStart(i.Settings, slices.Min(days)), getDayStart(i.Settings, slices.Max(days))}
 		}
-		cause, anchor := identifyRejection(&r)
-		added.Anchor = anchor
 		for _, day := range slices.Compact(slices.Sorted(slices.Values(days))) {
 			added.Lines = append(added.Lines, EncodeGapLine(cause, "", getDayStart(i.Settings, day)))
 		}
@@ -300,9 +287,9 @@ func (j *Journal) advancePosition(p *parsedWindow, stepBytes int64) error {
 	for _, r := range sortByPosition(j.Receipts) {
 		first := r.records[0]
 		r.IsLinked = isLinked[r.ID]
-		r.Offset, r.FileLine, r.LacksSeconds = p.getRange(first.start, first.end)[0], findLine(first.start), !next.HasSeconds
+		r.FileLine, r.LacksSeconds = findLine(first.start), !next.HasSeconds
 		// Later rows can prove what a rejected receipt has left ambiguous, such as the decimal separator.
-		mayBecomeValid := r.RejectionCode != "" && r.ID != "" && r.Offset >= contextStart
+		mayBecomeValid := r.RejectionCode != "" && r.ID != "" && p.getRange(first.start, first.end)[0] >= contextStart
 		for index := 0; index < len(r.records) && (r.MayGrow || r.isTentative || mayBecomeValid); index++ {
 			unsaved = append(unsaved, p.getRange(r.records[index].start, r.records[index].end))
 		}

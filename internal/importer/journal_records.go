@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"regexp"
 	"slices"
 
 	"github.com/storesum/storesum/internal/importer/csvfile"
@@ -18,6 +19,9 @@ const maxMalformedRowCount = 16
 
 // malformedRow replaces a line of CSV. The reader rejects it, with each receipt to which it can belong.
 var malformedRow = []byte(receipt.MalformedMark + "\n")
+
+// paddingPattern matches NUL bytes that end a CSV field. If they stand for lost rows, the control totals differ.
+var paddingPattern = regexp.MustCompile(`([^\x00])\x00+([,;\t|"\r\n])`)
 
 // journalRecord is a CSV row, a JSON line or a POSLog transaction.
 type journalRecord struct {
@@ -114,7 +118,7 @@ func parseCSVWindow(w *journalWindow, state JournalState, parse windowParser) (p
 	lines := splitLines(w.text[:p.end])
 	starts := listLineStarts(lines)
 	for index, line := range lines {
-		if csvfile.HasZeroedRows(line) {
+		if csvfile.HasZeroedRows(line) && csvfile.HasZeroedRows(paddingPattern.ReplaceAll(line, []byte("$1$2"))) {
 			lines[index] = malformedRow
 		}
 	}
@@ -143,15 +147,6 @@ func parseCSVWindow(w *journalWindow, state JournalState, parse windowParser) (p
 			p.header = bytes.Clone(w.text[record.start:record.end])
 		}
 		p.records = append(p.records, record)
-	}
-	for index := range p.source.Rejections {
-		r := &p.source.Rejections[index]
-		if line := r.Lines[0]; bytes.Equal(lines[line-1], malformedRow) {
-			var row receipt.Entry
-			row.AddLink(csvfile.EstimateMalformedLink(p.source.Mapping, string(w.text[starts[line-1]:starts[line]]),
-				string(p.header)))
-			r.LacksOriginal = row.LacksOriginal
-		}
 	}
 	return p, nil
 }

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"compress/gzip"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -25,8 +26,8 @@ import (
 )
 
 const (
-	// maxJournalBytes bounds the time of a read, which verifies all of the earlier text.
-	maxJournalBytes = 512 << 20
+	// MaxJournalBytes bounds the time of a read, which verifies all of the earlier text.
+	MaxJournalBytes = 512 << 20
 	// defaultStepBytes holds a large store's export of one day. Parsing takes 14 times as much memory.
 	defaultStepBytes = 16 << 20
 	// contextRatio is the step divided by the text that is read again, from which the readers infer a file's conventions.
@@ -90,8 +91,6 @@ type journalWindow struct {
 	prefixHash *xxh3.Hasher
 	// hasMore is set if the file continues, and isCut if it is an archive that lacks its end.
 	hasMore, isCut, isArchive bool
-	// nulCount is the number of NUL bytes that the file has before its text.
-	nulCount int
 	// isDecoded is set if text is UTF-8 whatever the mapping's encoding is.
 	isDecoded bool
 }
@@ -107,10 +106,11 @@ func (w *journalWindow) openText(input io.Reader, encodingName string) (io.Reade
 		}
 		buffered, w.isArchive = bufio.NewReaderSize(archive, bufferBytes), true
 	}
+	nulCount := 0
 	for {
 		prefix, err := buffered.Peek(bufferBytes)
 		text := bytes.TrimLeft(prefix, "\x00")
-		w.nulCount += len(prefix) - len(text)
+		nulCount += len(prefix) - len(text)
 		_, _ = buffered.Discard(len(prefix) - len(text)) // These bytes are buffered.
 		if len(text) > 0 || errors.Is(err, io.EOF) {
 			break
@@ -134,7 +134,7 @@ func (w *journalWindow) openText(input io.Reader, encodingName string) (io.Reade
 	}
 	w.isDecoded = true
 	// An odd NUL byte is half of the first code unit.
-	return encoding.NewDecoder().Reader(io.MultiReader(bytes.NewReader(make([]byte, w.nulCount%2)), buffered)), nil
+	return encoding.NewDecoder().Reader(io.MultiReader(bytes.NewReader(make([]byte, nulCount%2)), buffered)), nil
 }
 
 type lineCounter struct{ count int }
@@ -173,19 +173,24 @@ func readWindow(
 	w.newIndex = window.Len()
 	count, err := io.CopyN(&window, text, stepBytes)
 	w.text, w.hasMore, w.isCut = window.Bytes(), err == nil, errors.Is(err, io.ErrUnexpectedEOF)
-	if position.End+count > maxJournalBytes {
-		return nil, fmt.Errorf("the file exceeds the limit of %d bytes, so rotate it more often", maxJournalBytes)
+	if position.End+count > MaxJournalBytes {
+		return nil, fmt.Errorf("the file exceeds the limit of %d bytes, so rotate it more often", MaxJournalBytes)
 	} else if w.isCut || errors.Is(err, io.EOF) {
 		err = nil
 	}
 	return w, err
 }
 
-// CheckJournalPrefix returns ErrJournalReplaced unless input starts with the text of a JournalPosition with end and
-// hash. fileMapping may be nil.
-func CheckJournalPrefix(input io.Reader, fileMapping *mapping.Mapping, end int64, hash uint64) error {
-	_, err := readWindow(input, cmp.Or(fileMapping, &mapping.Mapping{}).Encoding, JournalPosition{End: end, Hash: hash}, 0)
-	return err
+// newSource returns a source of text, which is from the window.
+func (w *journalWindow) newSource(
+	ctx context.Context, shared *mapping.Settings, path string, text []byte,
+) *receipt.Source {
+	s := receipt.NewSource(ctx, shared, path)
+	if w.isDecoded { // The mark overrides the mapping's encoding.
+		text = append([]byte("\ufeff"), text...)
+	}
+	s.File = bytes.NewReader(text)
+	return s
 }
 
 // startsFile reports whether the window has all of the file before its end.

@@ -145,6 +145,7 @@ func (s *Sender) sendBatch(ctx context.Context, c *connection) (report Report, i
 	}
 	end := header.First + uint64(len(entries))
 	header.CopyCount, header.Pending, isDrained = copyCount, pending, end >= stagedEnd
+	header.HasFileSource = s.config.HasFileSource
 	if c.deletedBefore == nil || header.IsRestart {
 		c.deletedBefore = new(s.outbox.getDeletedBefore())
 	}
@@ -209,6 +210,7 @@ func (s *Sender) recordDelivery(header lane.Header, end, round uint64, startTime
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.awaitedTotals = report.AwaitedTotals
 	if header.Through.IsZero() {
 		return
 	}

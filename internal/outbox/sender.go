@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/lane"
 )
 
@@ -51,6 +52,8 @@ type SenderConfig struct {
 	OnUnknownIncarnation func(lastBatchTime time.Time) error
 	// CopyCount is reported without GetReplication. It is 0 for a till, which confirms to no one.
 	CopyCount int
+	// HasFileSource is that of each lane.Header.
+	HasFileSource bool
 	// ListOutages, unless nil, returns the times at which the lane could not confirm, beyond Coverage.Downtimes.
 	ListOutages func() []lane.Span
 	// OnClaim, unless nil, precedes each claim. By then a gateway's clock has checked Status.Coverage, if it can.
@@ -82,6 +85,8 @@ type Sender struct {
 	// readLimit is nil unless SetReadLimit was called.
 	readLimit *time.Time
 	pending   []lane.Span
+	// awaitedTotals is that of the last reply to a batch.
+	awaitedTotals []cell.DayRange
 }
 
 // NewSender returns a Sender that does nothing until Run.
@@ -167,6 +172,13 @@ func (s *Sender) GetDrainedAt() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.drainedAt
+}
+
+// ListAwaitedTotals returns lane.Reply.AwaitedTotals of the last batch.
+func (s *Sender) ListAwaitedTotals() []cell.DayRange {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.awaitedTotals
 }
 
 // Wake starts a heartbeat at once.

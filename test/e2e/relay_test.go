@@ -192,12 +192,22 @@ func TestRelayExportsTheMetricsOfItsAlerts(t *testing.T) {
 	}
 }
 
-func TestRelayRecordsAWatchedFileAndFlagsItsBadLine(t *testing.T) {
+func TestRelayClosesAWatchedDayWithItsTotals(t *testing.T) {
 	s, directory := newLaneStore(t), t.TempDir()
-	content := s.encodeSales(0, 300) + "{\"id\":7}\n" + s.encodeSales(200, 600)
-	s.requireSuccess(os.WriteFile(filepath.Join(directory, "journal"), []byte(content), 0o600))
+	writeFile := func(name, content string) {
+		s.requireSuccess(os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+	}
+	var salesCents int64
+	for _, sale := range s.sales {
+		for _, line := range sale.Lines {
+			salesCents += line.AmountCents
+		}
+	}
+	writeFile("first", s.encodeSales(0, 300)+"{\"id\":7}\n"+s.encodeSales(200, 600))
+	writeFile("Z.CSV", fmt.Sprintf("date,sales_cents,refund_cents,footfall,transaction_count\n%s,%d,0,600,600\n",
+		s.dayStart.Format(time.DateOnly), salesCents))
 	s.startPair("--watch-directory", directory)
-	s.requireClosedDays(1, 600, "rejected_transactions")
+	s.requireClosedDays(1, 600, "")
 }
 
 func TestOutboxesRefillAWipedGateway(t *testing.T) {

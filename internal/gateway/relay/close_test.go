@@ -23,7 +23,7 @@ func TestCloseWaitsForTheFilesOfAReachablePeer(t *testing.T) {
 		})
 		flushSources := func() error {
 			time.Sleep(time.Minute)
-			return closing.relay.Load().flushSource(s.Context(), "/v1/days/2000-01-01/close")
+			return closing.relay.Load().flushSources(s.Context(), cell.GetDay(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)))
 		}
 		if err := flushSources(); err == nil || !strings.Contains(err.Error(), flushError.Error()) {
 			s.Errorf("the error is %v, expected %v", err, flushError)

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"path"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +28,8 @@ import (
 )
 
 const (
-	// flushTimeout bounds the delivery that precedes a forwarded day close, and closeTimeout all of it. A gateway waits up
-	// to 15 seconds for the outboxes to save a mismatch.
+	// flushTimeout bounds the delivery that precedes a forwarded day close, and closeTimeout the request. A gateway
+	// waits up to 15 seconds for the outboxes to save a mismatch.
 	flushTimeout, closeTimeout = 10 * time.Second, 25 * time.Second
 	// timeoutPerLine extends the waits for the peer and the gateway, which need longer for a large batch.
 	timeoutPerLine = 100 * time.Microsecond
@@ -69,8 +70,10 @@ type Relay struct {
 	reports    reportRouter
 	manualTime atomic.Pointer[time.Time]
 	source     atomic.Pointer[sourceStatus]
-	flushDay   func(context.Context, cell.Day) error
-	stopTime   time.Time
+	// unverifiedDays is nil without a file source.
+	unverifiedDays atomic.Pointer[[]client.UnverifiedDay]
+	flushDay       func(context.Context, cell.Day) error
+	stopTime       time.Time
 }
 
 // Open opens the relay's outbox.
@@ -110,6 +113,7 @@ func (r *Relay) prepareDelivery(openedAt time.Time) (err error) {
 	delivery := outbox.SenderConfig{
 		Lane: r.config.Lane, Gateways: r.config.Gateways, ListOutages: r.outages.listUnresolved,
 		OnClaim: func() error { return r.watermark.recordCoverage(r.outbox) }, OnReport: r.reports.routeReport,
+		HasFileSource: r.config.HasFileSource,
 	}
 	if r.config.Peer == nil {
 		delivery.CopyCount, err = 1, r.reconcileAlone(lastDowntime)
@@ -218,24 +222,40 @@ func extractLines(body []byte, parsed []pos.Line) (lines [][]byte, latestTime ti
 }
 
 // CloseDay forwards a till's day close to the active gateway, after the transactions that its totals count.
-func (r *Relay) CloseDay(ctx context.Context, path string, body []byte) (reply json.RawMessage, err error) {
-	if err := r.flushSource(ctx, path); err != nil {
-		return nil, refusal.New(refusal.Unavailable, "%v", err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
-	defer cancel()
-	flushCtx, cancelFlush := context.WithTimeout(ctx, flushTimeout)
-	defer cancelFlush()
-	if err := r.sender.Flush(flushCtx); err != nil {
-		return nil, refusal.New(refusal.Unavailable, "%v", err)
-	}
-	for _, gateway := range r.sender.ListConnected() {
-		err = gateway.Call(ctx, http.MethodPost, path, body, &reply)
-		if err == nil || isRefusal(err) {
-			return reply, err
+func (r *Relay) CloseDay(ctx context.Context, closePath string, body []byte) (reply json.RawMessage, err error) {
+	if day, err := cell.ParseDay(path.Base(path.Dir(closePath))); err == nil { // The gateway refuses a malformed one.
+		if err := r.deliverThrough(ctx, day); err != nil {
+			return nil, err
 		}
 	}
-	return nil, refusal.New(refusal.Unavailable, "no gateway is active: %v", cmp.Or(err, r.sender.CheckConnection()))
+	err = r.postClose(ctx, closePath, body, &reply)
+	return reply, err
+}
+
+// deliverThrough returns once a gateway has the outbox, and the watched receipts of both relays up to day.
+func (r *Relay) deliverThrough(ctx context.Context, day cell.Day) error {
+	err := r.flushSources(ctx, day)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+		defer cancel()
+		err = r.sender.Flush(ctx)
+	}
+	if err != nil {
+		return refusal.New(refusal.Unavailable, "%v", err)
+	}
+	return nil
+}
+
+func (r *Relay) postClose(ctx context.Context, closePath string, request, reply any) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	for _, gateway := range r.sender.ListConnected() {
+		err = gateway.Call(ctx, http.MethodPost, closePath, request, reply)
+		if err == nil || isRefusal(err) {
+			return err
+		}
+	}
+	return refusal.New(refusal.Unavailable, "no gateway is active: %v", cmp.Or(err, r.sender.CheckConnection()))
 }
 
 // SetManualClock advances the simulated clock.
@@ -263,6 +283,9 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	}
 	if source := r.source.Load(); source != nil && source.problem != nil {
 		status.WatchError = "a watched file cannot be read or saved; the relay's log has the reason"
+	}
+	if days := r.unverifiedDays.Load(); days != nil {
+		status.UnverifiedDays = *days
 	}
 	if r.replicator != nil {
 		_, status.CopyCount = r.replicator.getReplication()

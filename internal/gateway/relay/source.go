@@ -5,12 +5,14 @@ package relay
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
-	"path"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/refusal"
@@ -70,15 +72,39 @@ func (r *Relay) StageAnnotation(name string, value []byte) { r.outbox.StageAnnot
 // SetSourceFlush makes each close of a day wait for flushDay. It precedes Run.
 func (r *Relay) SetSourceFlush(flushDay func(context.Context, cell.Day) error) { r.flushDay = flushDay }
 
-// flushSource waits for the watched files of both relays. It takes the day from the path of a close. The gateway
-// refuses a malformed one.
-func (r *Relay) flushSource(ctx context.Context, closePath string) error {
+// ListAwaitedTotals returns lane.Reply.AwaitedTotals of the last batch.
+func (r *Relay) ListAwaitedTotals() []cell.DayRange { return r.sender.ListAwaitedTotals() }
+
+// SetUnverifiedDays sets that field of GetStatus.
+func (r *Relay) SetUnverifiedDays(days []client.UnverifiedDay) { r.unverifiedDays.Store(&days) }
+
+// CloseDays is CloseDay for the totals of a watched directory, with one delivery for all days.
+func (r *Relay) CloseDays(
+	ctx context.Context, totals map[cell.Day]map[string]int64,
+	onResult func(day cell.Day, differingFields []string, err error),
+) {
+	days := slices.Sorted(maps.Keys(totals))
+	deliveryError := r.deliverThrough(ctx, days[len(days)-1])
+	for _, day := range days {
+		var reply struct {
+			DifferingFields []string `json:"differing_fields"`
+		}
+		err := deliveryError
+		if err == nil {
+			err = r.postClose(ctx, "/v1/days/"+day.String()+"/close", totals[day], &reply)
+		}
+		onResult(day, reply.DifferingFields, err)
+	}
+	r.sender.Wake() // The next reply has the days that are still awaited.
+}
+
+// flushSources waits for the watched files of both relays.
+func (r *Relay) flushSources(ctx context.Context, day cell.Day) error {
 	var group errgroup.Group
-	day, err := cell.ParseDay(path.Base(path.Dir(closePath)))
-	if err == nil && r.flushDay != nil {
+	if r.flushDay != nil {
 		group.Go(func() error { return r.flushDay(ctx, day) })
 	}
-	if err == nil && r.replicator != nil {
+	if r.replicator != nil {
 		group.Go(func() error { return r.replicator.flushPeerSource(ctx, day) })
 	}
 	return group.Wait()

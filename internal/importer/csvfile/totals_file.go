@@ -36,38 +36,59 @@ func ReadTotals(s *receipt.Source) (err error) {
 	if _, err := s.DetectFormat(); err != nil {
 		return err
 	}
-	r := &csvReader{Source: s, days: map[string]cell.Day{}}
+	r, err := openTotals(s)
+	if errors.Is(err, errNoHeader) {
+		return fmt.Errorf("%w has the columns date, sales_cents, refund_cents and footfall, "+
+			"or date, sales, refunds and footfall", errNoHeader)
+	} else if err != nil {
+		return err
+	}
+	s.Totals = map[cell.Day]dayreport.Totals{}
+	err = r.forEachTotalsRow(func() error {
+		day, totals, err := r.parseTotalsRow()
+		if s.Totals[day] != nil {
+			return fmt.Errorf("%s has a second row; give each date one row, with the sum of all tills", day)
+		} else if totals != nil {
+			s.Totals[day] = totals
+		}
+		return err
+	})
+	if err == nil && len(s.Totals) == 0 && (s.HasOwnStore || s.OtherStore == "") {
+		return errors.New("no row has a date and totals")
+	}
+	return err
+}
+
+// openTotals returns a reader without a table if s has none of totalsHeaders.
+func openTotals(s *receipt.Source) (r *csvReader, err error) {
+	r = &csvReader{Source: s, days: map[string]cell.Day{}}
 	for _, r.names = range totalsHeaders {
 		r.table, err = openTable(s.OpenText(), &r.names)
 		if !errors.Is(err, errNoHeader) {
 			break
 		}
 	}
-	if errors.Is(err, errNoHeader) {
-		return fmt.Errorf("%w has the columns date, sales_cents, refund_cents and footfall, "+
-			"or date, sales, refunds and footfall", errNoHeader)
-	}
 	if err == nil {
 		err = r.checkAmountDecimals()
 	}
-	s.Totals = map[cell.Day]dayreport.Totals{}
-	for err == nil {
-		var isHeader bool
-		isHeader, err = r.readRow(&r.names)
-		if err != nil || isHeader {
+	return r, err
+}
+
+func (r *csvReader) forEachTotalsRow(readCurrentRow func() error) error {
+	for {
+		isHeader, err := r.readRow(&r.names)
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case isHeader:
 			continue
 		}
-		if err := r.readTotalsRow(); err != nil {
+		if err := readCurrentRow(); err != nil {
 			return fmt.Errorf("line %d: %w", r.line, err)
 		}
 	}
-	switch {
-	case !errors.Is(err, io.EOF):
-		return err
-	case len(s.Totals) == 0 && (s.HasOwnStore || s.OtherStore == ""):
-		return errors.New("no row has a date and totals")
-	}
-	return nil
 }
 
 // getNamedField returns the current row's field under a header, and whether the file has that header.
@@ -79,34 +100,34 @@ func (t *table) getNamedField(name string) (string, bool) {
 	return strings.TrimSpace(t.row[index]), true
 }
 
-func (r *csvReader) readTotalsRow() error {
-	day, err := r.parseDate(r.fields[mapping.ColumnDate])
+// parseTotalsRow returns neither totals nor an error for a row that is no report of this store. day is 0 unless the row
+// is a report with a valid date.
+func (r *csvReader) parseTotalsRow() (day cell.Day, totals dayreport.Totals, err error) {
+	day, err = r.parseDate(r.fields[mapping.ColumnDate])
 	labelIndex := slices.IndexFunc(r.row, isFilled)
 	label := strings.TrimSpace(r.row[labelIndex])
 	store, hasStore := r.getNamedField(mapping.ColumnKeys[mapping.ColumnStore])
 	switch {
 	// A note, a date that has no report yet, or the sum of the rows.
 	case !slices.ContainsFunc(r.row[labelIndex+1:], isFilled), err != nil && isTotalLabel(label):
-		return nil
+		return 0, nil, nil
 	case hasStore && store != "" && !r.MatchStore(store):
-		return nil
+		return 0, nil, nil
 	case errors.Is(err, mapping.ErrAmbiguousDate):
-		return fmt.Errorf("%w, or write dates such as 2027-01-07", err)
+		return 0, nil, fmt.Errorf("%w, or write dates such as 2027-01-07", err)
 	case err != nil:
-		return err
-	case r.Totals[day] != nil:
-		return fmt.Errorf("%s has a second row; give each date one row, with the sum of all tills", day)
+		return 0, nil, err
 	}
-	totals, err := r.parseTotals()
+	totals, err = r.parseTotals()
 	switch {
 	case err != nil:
-		return err
+		return day, nil, err
 	case r.IsValidDay(day):
-		r.Totals[day] = totals
+		return day, totals, nil
 	case dayreport.Day{}.FindDifferences(totals) != nil:
-		return fmt.Errorf("%s is before the store opened", day)
+		return day, nil, fmt.Errorf("%s is before the store opened", day)
 	}
-	return nil
+	return day, nil, nil
 }
 
 // parseTotals takes empty refunds for 0, and leaves out an empty count.

@@ -89,9 +89,17 @@ func (s *Source) ReadContent(read func(*Source) error) error {
 	if err := read(s); err != nil {
 		return fmt.Errorf("%s: %w", s.Path, err)
 	}
+	if err := s.CheckOwnStore(); err != nil {
+		return fmt.Errorf("%s: %w", s.Path, err)
+	}
+	return nil
+}
+
+// CheckOwnStore fails if the file has named stores, and not this one.
+func (s *Source) CheckOwnStore() error {
 	if !s.HasOwnStore && s.OtherStore != "" && len(s.UnlistedStores) == 0 {
-		return fmt.Errorf("%s: no row belongs to store %[2]s; if the till calls it %[3]q, add stores: {%[3]q: %[2]s} "+
-			"to the mapping", s.Path, s.Store.ID, s.OtherStore)
+		return fmt.Errorf("no row belongs to store %[1]s; if the till calls it %[2]q, add stores: {%[2]q: %[1]s} "+
+			"to the mapping", s.Store.ID, s.OtherStore)
 	}
 	return nil
 }

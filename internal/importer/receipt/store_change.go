@@ -1,7 +1,6 @@
 package receipt
 
-// No totals need follow a journal, so nothing else would show that its records are skipped after its store was renamed
-// at the till. Another store's records can have the same bytes, so only the mapping tells the two apart.
+// A watcher logs the store values that the mapping does not list, since a till can have renamed this store.
 
 import (
 	"strings"

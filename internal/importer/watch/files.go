@@ -24,9 +24,7 @@ import (
 
 const (
 	pollInterval = time.Second
-	// maxListingInterval is how long a file must stay in the directory to be read. A longer interval is unobserved.
-	maxListingInterval = 5 * time.Second
-	// headBytes of each changed file are hashed, which shows a rewrite of bytes that no one has read.
+	// headBytes of each changed file are hashed, which shows a rewrite within timestampResolution, and a reused inode.
 	headBytes = 1024
 	// timestampResolution is that of FAT, within which a second change can leave a file's times as they were.
 	timestampResolution = 2 * time.Second
@@ -39,6 +37,7 @@ type fileID struct{ Device, Inode uint64 }
 
 // fileStatus changes whenever a file's name or content does. Its times are in Unix nanoseconds.
 type fileStatus struct {
+	// Name has U+FFFD for each byte that is not UTF-8, as its JSON does, so it is the same after a restart.
 	Name       string `json:"name"`
 	Size       int64  `json:"size"`
 	ModifiedAt int64  `json:"mtime"`
@@ -53,52 +52,35 @@ type listedFile struct {
 	// handle is nil for the files that have been idle longest, if there are too many.
 	handle    *os.File
 	isPresent bool
-	// isLinked is set if it has a name in any directory. path is where it was last seen, unless it is present.
+	// isLinked is set if it has a name in any directory. path is where it was last seen.
 	isLinked bool
 	path     string
 	// idleSince is when a poll last saw another name, size or modification time.
 	idleSince time.Time
-	// overwritten has its status before each truncation or rewrite since the last takeListing.
-	overwritten []fileStatus
 }
+
+// listingTime dates a poll by the monotonic clock and by the store's, which can be a simulated one.
+type listingTime struct{ listedAt, storeTime time.Time }
 
 // listing is the state of the directory at one poll.
 type listing struct {
 	files map[fileID]listedFile
-	observation
-	// laneTime is StoreTime, or what the clock shows while it is unchecked.
-	listedAt, laneTime time.Time
-	// unobservedTime is the longest interval since the last takeListing in which the directory changed unobserved.
-	unobservedTime time.Duration
-	// isInterrupted is set if there has been such an interval, with or without a change, or a restart.
-	isInterrupted bool
-	problem       error
-}
-
-// observation identifies a successful poll.
-type observation struct {
-	// StoreTime is zero before the first. The store's clock can be a simulated one.
-	StoreTime  time.Time `json:"store_time,omitzero"`
-	SystemTime time.Time `json:"system_time,omitzero"`
-	// IsTimeUnknown is set while the store's clock is unchecked. StoreTime then keeps its last value, if it has one.
-	IsTimeUnknown bool `json:"is_time_unknown,omitzero"`
-	// DirectoryModifiedAt changes whenever a name is added or removed.
-	DirectoryModifiedAt int64 `json:"directory_mtime,omitzero"`
+	listingTime
+	// isClockChecked is set if a gateway had confirmed storeTime.
+	isClockChecked bool
+	problem        error
 }
 
 type lister struct {
-	directory, pattern string
-	sink               Sink
-	openLimit          int
+	directory string
+	patterns  []string
+	sink      Sink
+	openLimit int
 	// polled has an element after each poll.
 	polled chan struct{}
 
 	mutex sync.Mutex
 	listing
-	hasPolled bool
-	// changeFoundAt is when the first poll found that the directory had changed, if its unchecked clock showed no
-	// downtime. It is zero once the clock is checked.
-	changeFoundAt time.Time
 }
 
 func getOpenLimit() int {
@@ -125,21 +107,16 @@ func (l *lister) run(ctx context.Context) {
 	}
 }
 
-// takeListing returns the last listing, with what has happened since the last call. Its files are nil before the first.
-func (l *lister) takeListing() listing {
+// getListing returns the last listing. Its files are nil before the first.
+func (l *lister) getListing() listing {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.hasPolled {
+	if l.listedAt.IsZero() {
 		return listing{problem: l.problem}
 	}
-	taken := l.listing
-	taken.files = maps.Clone(l.files)
-	for id, file := range l.files {
-		file.overwritten = nil
-		l.files[id] = file
-	}
-	l.unobservedTime, l.isInterrupted = 0, false
-	return taken
+	current := l.listing
+	current.files = maps.Clone(l.files)
+	return current
 }
 
 // releaseFile forgets a file that has left the directory, unless it has returned or changed since it had status.
@@ -180,9 +157,8 @@ func getFileID(info, directory fs.FileInfo) fileID {
 
 // pollDirectory needs the mutex.
 func (l *lister) pollDirectory() error {
-	now, current := time.Now(), observation{IsTimeUnknown: !l.sink.IsClockChecked()}
-	current.StoreTime = l.sink.GetTime()
-	current.SystemTime = now.Round(0) // The monotonic clock stops while the machine is suspended.
+	isClockChecked := l.sink.IsClockChecked()
+	current := listingTime{time.Now(), l.sink.GetTime()}
 	directory, err := os.Stat(l.directory)
 	if err != nil {
 		return err
@@ -191,35 +167,24 @@ func (l *lister) pollDirectory() error {
 	if infos == nil {
 		return err
 	}
-	current.DirectoryModifiedAt = directory.ModTime().UnixNano()
-	interval := current.SystemTime.Sub(l.SystemTime).Abs()
-	if !l.hasPolled {
-		interval = max(interval, current.StoreTime.Sub(l.StoreTime))
-	}
-	if isLate := interval > maxListingInterval; !l.StoreTime.IsZero() && (isLate || !l.hasPolled) {
-		l.isInterrupted = true
-		if isLate && current.DirectoryModifiedAt != l.DirectoryModifiedAt {
-			l.unobservedTime = max(l.unobservedTime, interval)
-		} else if current.IsTimeUnknown && current.DirectoryModifiedAt != l.DirectoryModifiedAt {
-			l.changeFoundAt = now
-		}
-	}
-	l.laneTime = current.StoreTime
-	if current.IsTimeUnknown {
-		current.StoreTime = cmp.Or(l.StoreTime, current.StoreTime)
-	} else if !l.changeFoundAt.IsZero() { // A machine without a hardware clock resumes at the time of its shutdown.
-		if downtime := current.StoreTime.Sub(l.StoreTime) - now.Sub(l.changeFoundAt); downtime > maxListingInterval {
-			l.unobservedTime = max(l.unobservedTime, downtime)
-		}
-		l.changeFoundAt = time.Time{}
-	}
-	if !l.hasPolled {
+	if l.listedAt.IsZero() {
 		l.reopenMovedFiles(infos)
 	}
-	l.observation, l.listedAt, l.hasPolled = current, now, true
-	l.updateFiles(infos, now)
+	l.listingTime, l.isClockChecked = current, isClockChecked
+	l.updateFiles(infos, current.listedAt)
 	return err
 }
+
+// isWatched ignores letter case, as the tills' file systems do.
+func (l *lister) isWatched(name string) bool {
+	return !strings.HasPrefix(name, ".") && slices.ContainsFunc(l.patterns, func(pattern string) bool {
+		isMatch, _ := filepath.Match(strings.ToLower(pattern), strings.ToLower(name)) // New has checked the pattern.
+		return isMatch
+	})
+}
+
+// toStatusName returns fileStatus.Name.
+func toStatusName(name string) string { return string([]rune(name)) }
 
 // statFiles returns nil if the directory is unreadable. A file with several names keeps the one that it had.
 func (l *lister) statFiles(directory fs.FileInfo) (map[fileID]fs.FileInfo, error) {
@@ -229,8 +194,7 @@ func (l *lister) statFiles(directory fs.FileInfo) (map[fileID]fs.FileInfo, error
 	}
 	infos := make(map[fileID]fs.FileInfo, len(entries))
 	for _, entry := range entries {
-		isMatch, _ := filepath.Match(strings.ToLower(l.pattern), strings.ToLower(entry.Name())) // New has checked it.
-		if !isMatch || strings.HasPrefix(entry.Name(), ".") {
+		if !l.isWatched(entry.Name()) {
 			continue
 		}
 		info, statError := os.Stat(filepath.Join(l.directory, entry.Name()))
@@ -239,7 +203,7 @@ func (l *lister) statFiles(directory fs.FileInfo) (map[fileID]fs.FileInfo, error
 		case statError != nil:
 			err = cmp.Or(err, statError)
 		case info.Mode().IsRegular():
-			if id := getFileID(info, directory); infos[id] == nil || l.files[id].Name == info.Name() {
+			if id := getFileID(info, directory); infos[id] == nil || l.files[id].Name == toStatusName(info.Name()) {
 				infos[id] = info
 			}
 		}
@@ -270,11 +234,11 @@ func (l *lister) updateFiles(infos map[fileID]fs.FileInfo, now time.Time) {
 	})
 	for index, id := range ids {
 		file, info, staysOpen := l.files[id], infos[id], openCount+len(ids)-index <= l.openLimit
+		file.path = filepath.Join(l.directory, info.Name())
 		if file.handle == nil && (staysOpen || file.mayHaveChanged(info, now)) {
-			file.handle, _ = openInode(filepath.Join(l.directory, info.Name()), id) // The reader reports the error.
+			file.handle, _ = openInode(file.path, id) // The reader reports the error.
 		}
-		file.applyInfo(info.Name(), info, true, now)
-		file.path = ""
+		file.applyInfo(toStatusName(info.Name()), info, true, now)
 		if !staysOpen {
 			file.closeHandle()
 		}
@@ -293,10 +257,6 @@ func (f *listedFile) applyInfo(name string, info fs.FileInfo, isPresent bool, no
 		head, err := io.ReadAll(io.NewSectionReader(f.handle, 0, min(status.Size, headBytes)))
 		if err == nil {
 			status.HeadHash = xxh3.Hash(head)
-		}
-		hasOtherHead := err == nil && f.HeadHash != 0 && xxh3.Hash(head[:min(int64(len(head)), f.Size)]) != f.HeadHash
-		if f.Size > 0 && (status.Size < f.Size || hasOtherHead) {
-			f.overwritten = append(f.overwritten, f.fileStatus)
 		}
 	}
 	if name != f.Name || isPresent != f.isPresent || status.Size != f.Size || status.ModifiedAt != f.ModifiedAt {

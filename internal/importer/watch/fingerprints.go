@@ -18,10 +18,8 @@ import (
 
 const (
 	fingerprintSuffix = ".receipts1"
-	// maxLoadedDayCount holds the days around a receipt's date under each date_order.
+	// maxLoadedDayCount bounds the memory of a read that spans many days.
 	maxLoadedDayCount = 16
-	// repeatRetention keeps a day's fingerprints after a file has had one of its receipts, until a monthly export's next.
-	repeatRetention = 35 * 24 * time.Hour
 )
 
 // fingerprint describes a receipt by keyed hashes. Lane is 0 if it is unknown, and Scheme for a line that no mapping
@@ -34,8 +32,9 @@ type fingerprint struct {
 	// PartCount is the number of its transactions.
 	PartCount uint32
 	// Scheme is the hash of what determines ids and times, and Reading that of the whole mapping and the catalog.
-	Lane, Scheme, Reading      uint32
-	LacksSeconds, MayBeRounded bool
+	Lane, Scheme, Reading uint32
+	LacksSeconds          bool
+	_                     bool
 	// IsSaved is set once the outbox has the lines. A fingerprint precedes them, so that no saved receipt lacks one.
 	IsSaved bool
 }
@@ -47,8 +46,8 @@ func canBeSameLane(a, b fingerprint) bool { return a.Lane == b.Lane || a.Lane ==
 var fingerprintBytes = binary.Size(fingerprint{}) + crc32.Size
 
 type fingerprintDay struct {
-	entries          []fingerprint
-	byNumber, byTime map[uint64][]int32
+	entries  []fingerprint
+	byNumber map[uint64][]int32
 	// The file has the entries before writtenCount as they are.
 	writtenCount int
 }
@@ -56,9 +55,6 @@ type fingerprintDay struct {
 func (d *fingerprintDay) addEntry(entry fingerprint) {
 	index := int32(len(d.entries))
 	d.entries, d.byNumber[entry.Number] = append(d.entries, entry), append(d.byNumber[entry.Number], index)
-	if entry.Scheme != 0 {
-		d.byTime[uint64(entry.UnixTime)] = append(d.byTime[uint64(entry.UnixTime)], index)
-	}
 }
 
 // fingerprintStore holds few days in memory. After a failed read, err is set until the next writeFiles returns it.
@@ -67,19 +63,16 @@ type fingerprintStore struct {
 	days      map[cell.Day]*fingerprintDay
 	// unsynced has the days whose files were written since the last syncFiles.
 	unsynced map[cell.Day]bool
-	// repeatedAt has the times that the next syncFiles gives to the files of some days.
-	repeatedAt map[cell.Day]time.Time
-	err        error
+	err      error
 }
 
 // openFingerprints deletes the fingerprints if isNew is set, since the outbox may then lack their lines.
 func openFingerprints(directory string, isNew bool) (*fingerprintStore, error) {
 	s := &fingerprintStore{directory: directory, days: map[cell.Day]*fingerprintDay{}, unsynced: map[cell.Day]bool{}}
-	s.repeatedAt = map[cell.Day]time.Time{}
 	if err := os.MkdirAll(directory, 0o700); err != nil || !isNew {
 		return s, err
 	}
-	return s, errors.Join(s.deleteBefore(cell.MaxDay, time.Time{}), syncPath(directory))
+	return s, errors.Join(s.deleteBefore(cell.MaxDay), syncPath(directory))
 }
 
 func (s *fingerprintStore) getPath(day cell.Day) string {
@@ -95,7 +88,7 @@ func (s *fingerprintStore) loadDay(day cell.Day) *fingerprintDay {
 		s.err = s.writeFiles()
 		clear(s.days)
 	}
-	loaded := &fingerprintDay{byNumber: map[uint64][]int32{}, byTime: map[uint64][]int32{}}
+	loaded := &fingerprintDay{byNumber: map[uint64][]int32{}}
 	content, err := os.ReadFile(s.getPath(day))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.err = err
@@ -122,23 +115,16 @@ func (s *fingerprintStore) listByNumber(number uint64, instant time.Time) (entri
 	return entries
 }
 
-// listByTime returns the fingerprints that a mapping has derived, and that have the second of instant.
-func (s *fingerprintStore) listByTime(instant time.Time) (entries []fingerprint) {
-	loaded := s.loadDay(cell.GetDay(instant.UTC()))
-	for _, index := range loaded.byTime[uint64(instant.Unix())] {
-		entries = append(entries, loaded.entries[index])
-	}
-	return entries
-}
-
-// listTimesByLane returns the times of the fingerprints of lane on the UTC day.
-func (s *fingerprintStore) listTimesByLane(lane uint32, day cell.Day) (times []time.Time) {
-	for _, entry := range s.loadDay(day).entries {
-		if entry.Lane == lane {
-			times = append(times, entry.getTime())
+// countTransactions returns the number of transactions from start until end. A rejected receipt counts as one.
+func (s *fingerprintStore) countTransactions(start, end time.Time) (count int64) {
+	for day := cell.GetDay(start.UTC()); day <= cell.GetDay(end.UTC()); day++ {
+		for _, entry := range s.loadDay(day).entries {
+			if start.Unix() <= entry.UnixTime && entry.UnixTime < end.Unix() {
+				count += int64(max(entry.PartCount, 1))
+			}
 		}
 	}
-	return times
+	return count
 }
 
 // findByID returns the latest fingerprint with id in the dayCount UTC days up to that of instant, or nil.
@@ -163,11 +149,6 @@ func (s *fingerprintStore) putEntry(entry fingerprint) {
 		}
 	}
 	loaded.addEntry(entry)
-}
-
-// markRepeated keeps the fingerprints of the UTC day of instant for repeatRetention from now.
-func (s *fingerprintStore) markRepeated(instant, now time.Time) {
-	s.repeatedAt[cell.GetDay(instant.UTC())] = now
 }
 
 // writeFiles makes the changes outlast the process.
@@ -202,10 +183,6 @@ func (d *fingerprintDay) writeFile(path string) error {
 // syncFiles makes the changes outlast a power loss.
 func (s *fingerprintStore) syncFiles() error {
 	err := s.writeFiles()
-	for day, now := range s.repeatedAt {
-		_ = os.Chtimes(s.getPath(day), now, now) // Without it, a later repeat can make a gap.
-	}
-	clear(s.repeatedAt)
 	if len(s.unsynced) == 0 {
 		return err
 	}
@@ -224,15 +201,12 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// deleteBefore follows syncFiles. It spares the days that were written or repeated within repeatRetention of now.
-func (s *fingerprintStore) deleteBefore(first cell.Day, now time.Time) error {
+// deleteBefore follows syncFiles.
+func (s *fingerprintStore) deleteBefore(first cell.Day) error {
 	clear(s.days)
 	entries, err := os.ReadDir(s.directory)
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != fingerprintSuffix || entry.Name() >= first.String() {
-			continue
-		}
-		if info, infoError := entry.Info(); infoError != nil || now.Sub(info.ModTime()).Abs() > repeatRetention {
+		if filepath.Ext(entry.Name()) == fingerprintSuffix && entry.Name() < first.String() {
 			err = errors.Join(err, os.Remove(filepath.Join(s.directory, entry.Name())))
 		}
 	}

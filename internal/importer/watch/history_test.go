@@ -1,251 +1,198 @@
 package watch
 
-// Random histories of tills, rotations and faults, on a real watcher and directory.
+// Random histories of tills, rotations, losses, repeats, restarts and totals. The oracle is the tills' journal.
 
 import (
-	"bytes"
-	"compress/gzip"
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
-var historyCount = flag.Int("histories", 60, "number of random histories of each profile")
+var historyCount = flag.Int("histories", 24, "number of random histories, of which every second one has faults")
 
-// historyReceipt is sold at its own second.
-type historyReceipt struct {
-	lane, number         int
+const historyDayCount, historyTillCount = 3, 2
+
+// tillReceipt is a sale, or a return of the one row of original.
+type tillReceipt struct {
+	till, number         int
 	time                 time.Time
 	rowCount, firstCents int
+	original             *tillReceipt
 }
 
 // sumCents adds the rows, each of which has a cent more than the one before it.
-func (r historyReceipt) sumCents() int { return r.rowCount*r.firstCents + r.rowCount*(r.rowCount-1)/2 }
+func (r tillReceipt) sumCents() int { return r.rowCount*r.firstCents + r.rowCount*(r.rowCount-1)/2 }
 
-func (r historyReceipt) formatRecords(format string) (rows []string) {
-	instant, items := r.time.UTC().Format(time.RFC3339), ""
+func (r tillReceipt) getType() string {
+	if r.original != nil {
+		return "return"
+	}
+	return "sale"
+}
+
+func (r tillReceipt) formatRecords(format string) (rows []string) {
+	instant, items, link, originalID := r.time.UTC().Format(time.RFC3339), "", ",,", ""
+	if r.original != nil {
+		link = fmt.Sprintf("%d,%d,%s", r.original.number, r.original.till, cell.GetDay(r.original.time))
+		originalID = fmt.Sprintf(`"original_id":"%d",`, r.original.number)
+	}
 	for cents := r.firstCents; cents < r.firstCents+r.rowCount; cents++ {
 		amount := fmt.Sprintf("%d.%02d", cents/100, cents%100)
-		rows = append(rows, fmt.Sprintf("%d,%d,%s,milk,1,%s\n", r.lane, r.number, instant, amount))
+		rows = append(rows, fmt.Sprintf("%d,%d,%s,milk,1,%s,%s,%s\n", r.till, r.number, instant, amount, r.getType(), link))
 		items += "<LineItem><Sale><MerchandiseHierarchy>milk</MerchandiseHierarchy><ExtendedAmount>" + amount +
 			"</ExtendedAmount><Quantity>1</Quantity></Sale></LineItem>"
 	}
 	switch format {
 	case "jsonl":
-		return []string{fmt.Sprintf(`{"id":"%d","type":"sale","time":%q,"lines":[{"category":"milk","units":1,`+
-			`"amount_cents":%d}]}`+"\n", r.number, instant, r.sumCents())}
+		return []string{fmt.Sprintf(`{"id":"%d","type":%q,%s"time":%q,"lines":[{"category":"milk","units":%d,`+
+			`"amount_cents":%d}]}`+"\n", r.number, r.getType(), originalID, instant, r.rowCount, r.sumCents())}
 	case "poslog":
 		return []string{fmt.Sprintf("<Transaction><WorkstationID>%d</WorkstationID><SequenceNumber>%d</SequenceNumber>"+
 			"<EndDateTime>%s</EndDateTime><RetailTransaction>%s</RetailTransaction></Transaction>\n",
-			r.lane, r.number, instant, items)}
+			r.till, r.number, instant, items)}
 	}
 	return rows
 }
 
 type history struct {
-	*fixture
-	random         *rand.Rand
-	format, prolog string
-	// hasFaults allows the steps after which the watcher may need a gap.
+	*store
+	random                       *rand.Rand
+	format, prolog, encodingName string
+	// hasFaults allows the steps that lose or double receipts, or omit totals.
 	hasFaults bool
-	// sharesNumbers lets two lanes use one receipt number, which only the default receipt_scope allows.
-	sharesNumbers bool
-	// csvEncoding, unless it is empty, is that of a CSV till that may also omit its header after a truncation.
-	csvEncoding string
-	receipts    []historyReceipt
-	// openRecords has what each lane has yet to write of its receipt, and remainder the rest of a record.
-	openRecords [2][]string
-	remainder   string
-	// isObserved is set once a listing has shown a receipt of the current journal. Nothing can show the loss of others.
-	isObserved, hasReceipt, isRunning bool
-	fileCount                         int
-	steps                             []string
-	// heldName is the current name of a file that its till never reopens.
-	heldName string
-	// refundTimes has the times of the input that is unreadable or lost, and can be a refund.
-	refundTimes []time.Time
+	receipts  []*tillReceipt
+	// unwritten has what each till has yet to write of its receipt.
+	unwritten [historyTillCount + 1]string
+	fileCount int
+	steps     []string
 }
 
-func (h *history) sleep(duration time.Duration) {
-	time.Sleep(duration)
-	synctest.Wait()
-	h.isObserved = h.isObserved || h.hasReceipt && h.isRunning && !h.hasCrashed() &&
-		duration > maxListingInterval+pollInterval
-}
-
-func (h *history) appendRecord() {
-	lane := h.random.IntN(len(h.openRecords))
-	if len(h.openRecords[lane]) == 0 {
-		h.clockLead.Add(int64(time.Second))
-		sold := historyReceipt{lane + 1, len(h.receipts) + 1, h.getTrueTime(), 1 + h.random.IntN(3), 100 + h.random.IntN(3)}
-		h.receipts, h.openRecords[lane] = append(h.receipts, sold), sold.formatRecords(h.format)
-	}
-	record, length := h.openRecords[lane][0], len(h.openRecords[lane][0])
-	if h.random.IntN(4) == 0 {
-		// What remains of a shorter one after a tear would be part of the next row's lane, and show nothing.
-		length = 2 + h.random.IntN(length-3)
-	}
-	h.appendText("journal", h.encodeText(h.csvEncoding, h.remainder+record[:length]))
-	h.openRecords[lane], h.remainder = h.openRecords[lane][1:], record[length:]
-	h.hasReceipt = h.hasReceipt || length == len(record)
-}
-
-func (h *history) endReceipts() {
-	if text := h.remainder + strings.Join(slices.Concat(h.openRecords[:]...), ""); text != "" {
-		h.appendText("journal", h.encodeText(h.csvEncoding, text))
-	}
-	h.remainder, h.openRecords = "", [2][]string{}
-}
+func getJournalName(till int) string { return fmt.Sprint("till", till) }
 
 func (h *history) createName() string {
 	h.fileCount++
-	return fmt.Sprint("journal.", h.fileCount)
+	return fmt.Sprint("file", h.fileCount)
 }
 
-func (h *history) restartJournal(text string) {
-	h.writeText("journal", h.encodeText(h.csvEncoding, text))
-	h.stampTimes(".")
-	h.isObserved, h.hasReceipt = false, false
-}
+func (h *history) encode(text string) string { return h.encodeText(h.encodingName, text) }
 
-func compressText(text string) string {
-	var compressed bytes.Buffer
-	writer := gzip.NewWriter(&compressed)
-	_, _ = writer.Write([]byte(text)) // A buffer never fails.
-	writer.Close()
-	return compressed.String()
-}
-
-func (h *history) rotateJournal() {
-	if !h.isObserved {
-		return
-	}
-	h.endReceipts()
-	content, kindCount := h.readText("journal"), 5
-	if h.hasFaults {
-		kindCount++
-	}
-	kind, prolog := h.random.IntN(kindCount), h.prolog
-	h.steps = append(h.steps, fmt.Sprint("kind ", kind))
-	switch kind {
-	case 0:
-		h.moveFile("journal", h.getPath(h.createName()))
-	case 1:
-		h.moveFile("journal", filepath.Join(h.stateDirectory, "archived"))
-	case 2:
-		h.writeText(h.createName(), compressText(content))
-		h.requireSuccess(os.Remove(h.getPath("journal")))
-	case 3, 4:
-		h.writeText(h.createName(), content)
-		fallthrough
-	default: // The copy is outside the directory.
-		if h.random.IntN(2) == 0 && h.hasReadHeader() {
-			prolog = strings.Repeat("\x00", h.random.IntN(2)*len(content))
+// sell gives each receipt its own time and amount, so that no loss and repeat cancel.
+func (h *history) sell(till int) *tillReceipt {
+	h.setClock(h.now.Add(time.Duration(1+h.random.IntN(600)) * time.Second))
+	number := len(h.receipts) + 1
+	sold := &tillReceipt{till, number, h.now, 1 + h.random.IntN(3), 100 + h.random.IntN(90_000), nil}
+	if number > 1 && h.format != "poslog" && h.random.IntN(4) == 0 {
+		original := h.receipts[h.random.IntN(number-1)]
+		isReturned := slices.ContainsFunc(h.receipts, func(r *tillReceipt) bool { return r.original == original })
+		if original.original == nil && !isReturned {
+			sold.rowCount, sold.firstCents, sold.original = 1, original.firstCents, original
 		}
 	}
-	h.restartJournal(prolog)
-}
-
-// truncateSpareJournal loses a sale in a file that no listing shows with content.
-func (h *history) truncateSpareJournal() {
-	if !h.isObserved {
-		return
-	}
-	h.sleep(timestampResolution + pollInterval)
-	sold := historyReceipt{3, len(h.receipts) + 1, h.getTrueTime(), 1, 100}
 	h.receipts = append(h.receipts, sold)
-	h.appendText("spare.csv", h.prolog+sold.formatRecords(h.format)[0])
-	h.writeText("spare.csv", "")
-	if sold.number%2 == 0 { // Another lane's journal is no copy.
-		h.appendText(fmt.Sprint("spare", sold.number, ".csv"), "")
-	}
-	h.refundTimes = append(h.refundTimes, sold.time)
+	return sold
 }
 
-// sellReceipt returns the record of a new receipt of lane.
-func (h *history) sellReceipt(lane int) string {
-	h.clockLead.Add(int64(time.Second))
-	sold := historyReceipt{lane, len(h.receipts) + 1, h.getTrueTime(), 1, 100}
-	h.receipts = append(h.receipts, sold)
-	return sold.formatRecords(h.format)[0]
+func (h *history) appendBytes(till int) {
+	if h.unwritten[till] == "" {
+		h.unwritten[till] = strings.Join(h.sell(till).formatRecords(h.format), "")
+	}
+	length := min(len(h.unwritten[till]), 1+h.random.IntN(2*len(h.unwritten[till])+40))
+	h.appendText(getJournalName(till), h.encode(h.unwritten[till][:length]))
+	h.unwritten[till] = h.unwritten[till][length:]
 }
 
-// appendToHeldFile also moves that file out of the pattern, once a running watcher has saved its record.
-func (h *history) appendToHeldFile() {
-	text := h.sellReceipt(4)
-	if h.heldName == "" {
-		h.heldName, text = "held", h.prolog+text
+func (h *history) endReceipt(till int) {
+	h.appendText(getJournalName(till), h.encode(h.unwritten[till]))
+	h.unwritten[till] = ""
+}
+
+// readDirectory starts the relay, and waits until it has listed and read each file.
+func (h *history) readDirectory() {
+	h.startRelay()
+	h.sleep(2 * pollInterval)
+}
+
+func (h *history) rotateJournal(till int) {
+	h.endReceipt(till)
+	name, prolog := getJournalName(till), h.prolog
+	content := h.readText(name)
+	switch h.random.IntN(5) {
+	case 0:
+		h.moveFile(name, h.getPath(h.createName()))
+	case 1:
+		h.readDirectory()
+		h.archiveFile(name)
+		h.sleep(2 * rotationDelay)
+	case 2:
+		h.writeText(h.createName(), compressText(content))
+		h.requireSuccess(os.Remove(h.getPath(name)))
+	case 3: // The till keeps its file open, and may keep its offset.
+		h.readDirectory()
+		prolog = strings.Repeat("\x00", h.random.IntN(2)*len(content))
+		fallthrough
+	default:
+		h.writeText(h.createName(), content)
 	}
-	h.appendText(h.heldName, h.encodeText(h.csvEncoding, text))
-	h.sleep(2 * rotationDelay)
-	if h.heldName == "held" && h.isRunning && !h.hasCrashed() {
-		h.heldName = ".moved"
-		h.moveFile("held", h.getPath(h.heldName))
+	h.writeText(name, h.encode(prolog))
+}
+
+// repeatExport writes the finished receipts since some time again, after edit has changed each.
+func (h *history) repeatExport(edit func(*tillReceipt)) {
+	text := h.prolog
+	for till := range historyTillCount {
+		h.endReceipt(till + 1)
+	}
+	for _, sold := range h.receipts[h.random.IntN(len(h.receipts)+1):] {
+		repeated := *sold
+		edit(&repeated)
+		text += strings.Join(repeated.formatRecords(h.format), "")
+	}
+	h.writeText(h.createName(), h.encode(text))
+}
+
+// formatReport returns the true totals of till, or of the whole store for 0.
+func (h *history) formatReport(day cell.Day, till int) string {
+	var salesCents, refundCents, saleCount, count int
+	for _, r := range h.receipts {
+		if cell.GetDay(r.time) != day || till != 0 && r.till != till {
+			continue
+		}
+		count++
+		if r.original == nil {
+			salesCents, saleCount = salesCents+r.sumCents(), saleCount+1
+		} else {
+			refundCents += r.sumCents()
+		}
+	}
+	return fmt.Sprintf("date,till,sales_cents,refund_cents,footfall,transaction_count\n%s,%s,%d,%d,%d,%d\n",
+		day, strings.TrimPrefix(fmt.Sprint(till), "0"), salesCents, refundCents, saleCount, count)
+}
+
+func (h *history) writeReport(day cell.Day, till int) {
+	name, report := fmt.Sprint("z", till, "-", day), h.formatReport(day, till)
+	switch kind := h.random.IntN(4); {
+	case kind == 0 && h.hasFaults:
+	case kind == 1: // It has a typing error at first.
+		h.writeText(name, h.encode(strings.TrimSpace(report)+"1\n"))
+		h.sleep(time.Duration(h.random.IntN(12)) * time.Second)
+		h.writeText(name, h.encode(report))
+	case kind == 2:
+		h.appendText(fmt.Sprint("z", till), h.encode(report))
+	default:
+		h.writeText(name, h.encode(report))
+		h.readDirectory()
+		h.archiveFile(name)
 		h.sleep(2 * rotationDelay)
 	}
-}
-
-func (h *history) writeMalformedRefund() {
-	text := map[string]string{
-		"jsonl": `{"id":"0","type":"return","orig` + "\n", "poslog": "<Transaction>&<TransactionLink/></Transaction>",
-	}
-	if text[h.format] != "" {
-		h.writeText(h.createName(), h.prolog+text[h.format]+h.sellReceipt(7))
-		h.refundTimes = append(h.refundTimes, h.getTrueTime())
-	}
-}
-
-// rebootUnderWrongClock follows a downtime of days, in which a sale is lost.
-func (h *history) rebootUnderWrongClock() {
-	h.stopRelay(true)
-	h.endReceipts()
-	h.clockLead.Add(int64(oneDay))
-	h.truncateSpareJournal()
-	h.clockLead.Add(int64(2 * oneDay))
-	h.startUnderWrongClock(time.Duration(h.random.IntN(201)-100) * oneDay)
-	h.isRunning = true
-	h.sleep(3 * rotationDelay)
-}
-
-// hasReadHeader reports whether the till may leave out the next header.
-func (h *history) hasReadHeader() bool {
-	return h.hasFaults || h.format != "csv" || h.csvEncoding != ""
-}
-
-func (h *history) writeMapping(edit string) {
-	h.writeText(".mapping", fmt.Sprintf("%sencoding: %q\n%s", mappingText, h.csvEncoding, edit))
-}
-
-func (h *history) stopRelay(kills bool) {
-	if h.isRunning && kills {
-		h.kill()
-	}
-	h.stop()
-	h.isRunning = false
-}
-
-func (h *history) startRelay() {
-	if !h.isRunning {
-		h.startWatcher()
-	}
-	h.isRunning = true
-}
-
-func (h *history) editMapping() {
-	edits := []string{"", "categories: {Oats: bread}\n", "categories: {milk: bread}\n"}
-	if h.hasFaults && !h.sharesNumbers {
-		edits = append(edits, "receipt_scope: day\n", "receipt_scope: store\n", "receipt_scope: time\n")
-	}
-	h.stopRelay(false)
-	h.writeMapping(edits[h.random.IntN(len(edits))])
-	h.startRelay()
 }
 
 func (h *history) runStep() {
@@ -254,78 +201,134 @@ func (h *history) runStep() {
 		weight int
 		run    func()
 	}
+	till := 1 + h.random.IntN(historyTillCount)
+	name := getJournalName(till)
 	steps := []step{
-		{"append", 20, h.appendRecord},
+		{"append", 24, func() { h.appendBytes(till) }},
 		{"pause", 4, func() { h.sleep(time.Duration(h.random.IntN(1500)) * time.Millisecond) }},
-		{"idle", 4, func() { h.sleep(time.Duration(7+h.random.IntN(8)) * time.Second) }},
-		{"night", 1, func() { h.endReceipts(); h.clockLead.Add(int64(24 * time.Hour)) }},
-		{"rotate", 3, h.rotateJournal},
-		{"append to held file", 1, h.appendToHeldFile},
-		{"repeat old export", 1, func() { h.writeText(h.createName(), h.formatOldExport(2)) }},
-		{"rewrite", 1, func() {
-			if h.hasReceipt || h.hasFaults { // Without a receipt, it equals a write and a truncation.
-				h.writeText("journal", h.readText("journal"))
-			}
-		}},
+		{"idle", 3, func() { h.sleep(time.Duration(6+h.random.IntN(8)) * time.Second) }},
+		{"rotate", 3, func() { h.rotateJournal(till) }},
+		{"repeat export", 1, func() { h.repeatExport(func(*tillReceipt) {}) }},
+		{"rewrite", 1, func() { h.writeText(name, h.readText(name)) }},
 		{"replace", 1, func() {
-			if h.isObserved {
-				h.writeText(".temporary", h.readText("journal"))
-				h.moveFile(".temporary", h.getPath("journal"))
-				h.isObserved = false
-			}
+			h.writeText(".temporary", h.readText(name))
+			h.moveFile(".temporary", h.getPath(name))
 		}},
-		{"replace and truncate", 1, func() {
-			if h.isObserved && h.csvEncoding != "" {
-				h.endReceipts()
-				h.writeText(h.createName(), h.readText("journal"))
-				h.writeText(".temporary", h.readText("journal"))
-				h.moveFile(".temporary", h.getPath("journal"))
-				h.restartJournal("")
-			}
-		}},
-		{"restart offline", 1, func() {
-			h.sleep(3 * rotationDelay)
-			h.stopRelay(false)
-			h.isClockUnchecked.Store(true)
-			h.startRelay()
-			h.sleep(pollInterval)
-		}},
-		{"clock confirmed", 1, h.correctClock},
-		{"edit mapping", 1, func() {
-			if !h.hasFaults {
-				h.sleep(3 * rotationDelay) // A restart makes a gap of a file that has left, and is not finished.
-			}
-			h.editMapping()
-		}},
+		{"add a note", 1, func() { h.writeText(h.createName(), "Call the bank.\n") }},
+		{"stop", 1, func() { h.stop() }},
+		{"kill", 1, h.killRelay},
+		{"start", 4, h.startRelay},
+		{"disconnect", 1, func() { h.handler.Store(nil) }},
+		{"connect", 2, h.connectGateway},
+		{"replace gateway", 1, h.replaceGateway},
 	}
-	if h.hasFaults {
+	if h.hasFaults && h.random.IntN(3) == 0 {
 		steps = append(steps,
-			step{"stop", 1, func() { h.stopRelay(false) }},
-			step{"kill", 1, func() { h.stopRelay(true) }},
-			step{"start", 4, h.startRelay},
-			step{"crash in a commit", 1, func() { h.scheduleCrash(1 + h.random.IntN(3)) }},
-			step{"tear", 1, func() { h.remainder = "" }},
-			step{"truncate spare", 1, h.truncateSpareJournal},
-			step{"move open file away", 1, h.moveOpenFileAway},
-			step{"export under another lane", 1, h.exportUnderAnotherLane},
-			step{"export under other numbers", 1, h.exportUnderOtherNumbers},
-			step{"zero rows", 1, h.writeZeroedRows},
-			step{"change store value", 1, h.exportUnderChangedStoreValue},
-			step{"malformed refund", 1, h.writeMalformedRefund},
-			step{"wrong clock", 1, h.rebootUnderWrongClock},
-			step{"gateway hangs", 1, func() { h.setCatalogFault(5*time.Second, nil) }},
-			step{"no catalog", 1, func() { h.setCatalogFault(0, errors.New("no gateway has replied")) }},
-			step{"gateway replies", 3, func() { h.setCatalogFault(0, nil); h.correctClock() }})
+			step{"lose a receipt", 1, func() { h.sell(till) }},
+			step{"tear", 1, func() { h.unwritten[till] = "" }},
+			step{"truncate", 1, func() { h.writeText(name, "") }},
+			step{"zero", 1, func() { h.unwritten[till] = strings.Repeat("\x00", len(h.unwritten[till])) }},
+			step{"remove", 1, func() { h.archiveFile(name); h.writeText(name, h.encode(h.prolog)) }},
+			step{"rename lanes", 1, func() { h.repeatExport(func(r *tillReceipt) { r.till += 10 }) }},
+			step{"renumber", 1, func() { h.repeatExport(func(r *tillReceipt) { r.number += 1000 }) }},
+		)
 	}
 	var choices []step
 	for _, choice := range steps {
 		choices = append(choices, slices.Repeat([]step{choice}, choice.weight)...)
 	}
 	chosen := choices[h.random.IntN(len(choices))]
-	h.steps = append(h.steps, chosen.name+time.Now().UTC().Format(" 04:05.0"))
+	h.steps = append(h.steps, fmt.Sprint(chosen.name, " ", till))
 	chosen.run()
 	synctest.Wait()
-	if h.hasCrashed() {
-		h.stopRelay(true)
+}
+
+// checkDay requires an exact day to have the tills' receipts, and each later return of them. It reports whether day is
+// exact.
+func (h *history) checkDay(day cell.Day, mustBeExact bool) bool {
+	describe := func(r *tillReceipt) string {
+		return fmt.Sprint(r.getType(), " ", r.time.Unix(), r.rowCount, r.sumCents())
+	}
+	var expected []string
+	flags, recorded := h.listFlags(day), h.listRecorded(day)
+	for _, r := range h.receipts {
+		returnDay := cell.GetDay(r.time)
+		if returnDay == day {
+			expected = append(expected, describe(r))
+		} else if r.original != nil && cell.GetDay(r.original.time) == day && flags == nil && h.hasReported(returnDay) &&
+			!slices.Contains(h.listRecorded(returnDay), describe(r)) {
+			h.Errorf("%s is exact without the return %d of %s", day, r.number, returnDay)
+		}
+	}
+	slices.Sort(expected)
+	if flags == nil && !slices.Equal(recorded, expected) || flags != nil && mustBeExact {
+		h.Errorf("%s has the flags %q and the transactions\n%q; the tills have\n%q", day, flags, recorded, expected)
+	}
+	return flags == nil
+}
+
+// hasReported reports whether the gateway has totals of day, from which it can know of a missing return.
+func (h *history) hasReported(day cell.Day) bool {
+	return slices.Contains(h.listFlags(day), "control_total_mismatch") || h.listFlags(day) == nil
+}
+
+func runHistory(s *store, seed uint64) (exactDayCount int) {
+	h := &history{store: s, random: rand.New(rand.NewPCG(seed, 0)), hasFaults: seed%2 == 1}
+	h.format = []string{"csv", "jsonl", "poslog"}[seed%3]
+	if h.format == "csv" {
+		h.encodingName = []string{"utf-8", "utf-16le"}[h.random.IntN(2)]
+	}
+	h.prolog = map[string]string{"csv": linkedHeader, "poslog": "<?xml version=\"1.0\"?>\n<POSLog>\n"}[h.format]
+	h.stop()
+	h.writeText(".mapping", fmt.Sprintf("%sencoding: %q\n", linkedMappingText, h.encodingName))
+	h.stepBytes = []int64{0, 3000}[h.random.IntN(2)]
+	reportingTills := []int{0}
+	if h.random.IntN(2) == 0 {
+		h.tills, reportingTills = []string{"1", "2"}, []int{1, 2}
+	}
+	for till := range historyTillCount {
+		h.writeText(getJournalName(till+1), h.encode(h.prolog))
+	}
+	for day := firstDay; day < firstDay+historyDayCount; day++ {
+		h.setClock(day.Time().Add(5 * time.Hour))
+		for range 40 {
+			h.runStep()
+		}
+		for till := range historyTillCount {
+			h.endReceipt(till + 1)
+		}
+		for _, till := range reportingTills {
+			h.writeReport(day, till)
+		}
+		for earlier := firstDay; earlier < day; earlier++ {
+			h.checkDay(earlier, false)
+		}
+	}
+	h.connectGateway()
+	h.startRelay()
+	h.advanceTo(historyDayCount, 1)
+	h.advanceTo(historyDayCount, 23)
+	h.settle()
+	for day := firstDay; day < firstDay+historyDayCount; day++ {
+		if h.checkDay(day, !h.hasFaults) {
+			exactDayCount++
+		}
+	}
+	if h.Failed() {
+		h.Logf("%s: %s\n%s", h.format, strings.Join(h.steps, ", "), &h.log)
+	}
+	return exactDayCount
+}
+
+func TestExactDayEqualsTheTillsJournal(t *testing.T) {
+	var exactDayCounts [2]atomic.Int64
+	t.Cleanup(func() {
+		t.Logf("exact days: %d without faults, and %d with", exactDayCounts[0].Load(), exactDayCounts[1].Load())
+	})
+	for seed := range uint64(*historyCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runStore(t, func(s *store) { exactDayCounts[seed%2].Add(int64(runHistory(s, seed))) })
+		})
 	}
 }

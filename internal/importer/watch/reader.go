@@ -1,120 +1,154 @@
 package watch
 
 import (
-	"cmp"
+	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/storesum/storesum/internal/importer"
-	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/csvfile"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 const (
 	// The pause before a file's next read is idleFactor times the duration of its last, unless that left a remainder.
-	idleFactor = 9
+	idleFactor, maxReadPause = 9, time.Minute
 	// rotationDelay lets a till that still has a renamed file open finish its receipt.
 	rotationDelay = 5 * time.Second
-	// gapDelay is how long a file that stays cut or unreadable holds back the claim, as a till that is off for the night.
-	gapDelay = 24 * time.Hour
+	// closeDelay is the idle time after which a file is closed, longer than that of a till that is off for the night.
+	closeDelay = 24 * time.Hour
 	// dayEndMargin is the least idle time of a file that its day's close finishes, and precedes that close.
 	dayEndMargin = time.Hour
-	// maxWriteTime is how long a till takes to write a file at once.
-	maxWriteTime = time.Minute
+	// maxContinuationCount is the number of the last modified files among which one can continue another.
+	maxContinuationCount = 64
 )
 
-// isAwaited reports whether the file's content is yet to be compared with that of other files.
-func (f *watchedFile) isAwaited() bool { return !f.Unread.isEmpty() && (f.isNew || f.hasMore) }
+// isAwaited reports whether the file is unread for another reason than the pause between two reads.
+func (f *watchedFile) isAwaited() bool { return f.isUnread && (f.isNew || f.hasMore) }
 
-// withHandle opens a file that the lister does not hold open.
-func (w *Watcher) withHandle(file *watchedFile, use func(*os.File) error) error {
-	if file.listed.handle != nil {
-		return use(file.listed.handle)
+func (w *Watcher) markUnread(file *watchedFile) {
+	if !file.isUnread {
+		file.isUnread, file.unreadSince = true, w.previousListing
 	}
-	handle, err := openInode(filepath.Join(w.Directory, file.Status.Name), file.id)
-	if err != nil {
+}
+
+// withContent passes the listed bytes of file to use. It returns fs.ErrNotExist if they have gone since the listing.
+func (f *watchedFile) withContent(use func(*io.SectionReader) error) (err error) {
+	handle := f.listed.handle
+	if handle == nil {
+		handle, err = openInode(f.listed.path, f.id)
+		if err != nil {
+			return err
+		}
+		defer handle.Close()
+	}
+	err = use(io.NewSectionReader(handle, 0, f.Status.Size))
+	if info, statError := handle.Stat(); errors.Is(statError, fs.ErrClosed) ||
+		statError == nil && info.Size() < f.Status.Size {
+		return fs.ErrNotExist
+	}
+	return err
+}
+
+// isContinuedBy reports whether other starts with all bytes of f, and so has its unfinished receipts. A backup can end
+// inside a receipt, and so can the old inode of a file that a program such as rsync has written again.
+func (f *watchedFile) isContinuedBy(other *watchedFile) bool {
+	size := f.Status.Size
+	isLonger := other.Status.Size > size || other.Status.Size == size && f.IsRotated && !other.IsRotated
+	mayContinue := isLonger && (size < headBytes || other.Status.HeadHash == f.Status.HeadHash)
+	if !mayContinue && (!other.IsGzip || other == f) {
+		return false
+	}
+	otherHash, otherError := other.hashPrefix(size)
+	ownHash, err := f.hashPrefix(size)
+	return err == nil && otherError == nil && ownHash == otherHash
+}
+
+// hashPrefix hashes the first size bytes of f, which it decompresses.
+func (f *watchedFile) hashPrefix(size int64) (uint64, error) {
+	hash := xxh3.New()
+	err := f.withContent(func(content *io.SectionReader) (err error) {
+		var input io.Reader = content
+		if f.IsGzip {
+			input, err = gzip.NewReader(content)
+			if err != nil {
+				return err
+			}
+		}
+		_, err = io.CopyN(hash, input, size)
 		return err
-	}
-	defer handle.Close()
-	return use(handle)
+	})
+	return hash.Sum64(), err
 }
 
 // advanceFile reads the next part of file if that is due, and finishes it once nothing can be added to it. It returns
 // only the errors of saving. Those of the content go to file.problem.
-func (w *Watcher) advanceFile(ctx context.Context, file *watchedFile) error {
-	w.applyMapping(file)
-	if file.HasUncheckedOmission && !w.state.IsTimeUnknown && file.Unread.isEmpty() {
+func (w *Watcher) advanceFile(ctx context.Context, file *watchedFile, latestFiles []*watchedFile) error {
+	if file.Mapping != w.mappingHash && (!file.IsFinished || file.HasSkippedRecords) ||
+		file.HasUncheckedOmission && w.current.isClockChecked {
 		w.rewindFile(file)
-		file.HasUncheckedOmission, file.isChanged = false, true
 	}
-	if file.IsFinished && file.HasReadError && file.readRevision != w.Options.Catalog.Revision {
-		file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
+	file.Mapping, file.isDeferred = w.mappingHash, file.isDeferred || file.Mapping != w.mappingHash
+	if file.HasReadError && (file.readRevision != w.Options.Catalog.Revision || file.readTaxDay != w.state.TaxDay) {
+		w.markUnread(file)
 	}
-	if file.IsFinished && file.Unread.isEmpty() {
+	if file.IsFinished && !file.isUnread {
 		file.IsRotated = false
 		return nil
 	}
-	state, unsaved := w.getReadState(file), file.Pending.join(file.Unreadable)
-	mayReadOtherwise := state != file.readState || file.readRevision != w.Options.Catalog.Revision ||
-		file.HasReadError && file.readTaxDay != w.state.TaxDay
-	if !file.Unread.isEmpty() || !unsaved.isEmpty() && mayReadOtherwise {
+	state := w.getReadState(file)
+	mayEndReceipts := !file.isUnread && state != file.readState && (!file.Pending.isEmpty() || file.hasPartialRecord)
+	if mayEndReceipts && state.JournalState != importer.JournalGrowing &&
+		slices.ContainsFunc(latestFiles, file.isContinuedBy) {
+		file.Pending, file.pendingTimes, file.hasPartialRecord = period{}, nil, false
+	} else if file.isUnread || mayEndReceipts {
 		start := time.Now()
 		if start.Before(file.nextReadAt) {
 			return nil
 		}
 		err := w.readFile(ctx, file, state)
 		if err != nil || !file.hasMore {
-			file.nextReadAt = time.Now().Add(min(idleFactor*time.Since(start), maxWriteTime))
+			file.nextReadAt = time.Now().Add(min(idleFactor*time.Since(start), maxReadPause))
 		}
-		w.applyMapping(file)
-		if err != nil || !file.Unread.isEmpty() {
+		if err != nil || file.isUnread {
 			return err
 		}
-		state, unsaved = file.readState, file.Pending.join(file.Unreadable)
+		state = file.readState
 	}
-	if state.JournalState == importer.JournalGrowing || state.JournalState == importer.JournalIdle && !unsaved.isEmpty() {
+	switch {
+	case file.totals != nil && w.getIdleTime(file) >= rotationDelay:
+		w.acceptTotals(file)
+	case file.totals != nil, state.JournalState == importer.JournalGrowing,
+		state.JournalState == importer.JournalIdle && (!file.Pending.isEmpty() || file.hasPartialRecord):
 		return nil
+	case file.hasPartialRecord:
+		w.Logger.Warn("a watched file ends inside a record", "file", file.Status.Name)
 	}
-	if err := w.reportGap(unsaved, cmp.Or(file.problem, errors.New(file.Status.Name+" is cut")).Error()); err != nil {
-		return err
-	}
-	file.HasGap, file.IsAppended = file.HasGap || !unsaved.isEmpty(), file.IsAppended && !file.IsRotated
-	file.IsFinished, file.IsRotated, file.Pending, file.Unreadable, file.isChanged = true, false, period{}, period{}, true
+	file.IsFinished, file.IsRotated, file.isChanged = true, false, true
 	return nil
 }
 
 // getIdleTime ends at the listing, which is all that shows the file to be idle.
 func (w *Watcher) getIdleTime(file *watchedFile) time.Duration {
-	return w.listedAt.Sub(file.listed.idleSince)
+	return w.current.listedAt.Sub(file.listed.idleSince)
 }
 
-// applyMapping makes a corrected mapping read a file again. Saved receipts are never read again under other ids.
-// It waits for a read of the file's last change, since only the old position shows that its content was replaced.
-func (w *Watcher) applyMapping(file *watchedFile) {
-	if file.Mapping == w.mappingHash || file.Mapping != 0 && !file.Unread.isEmpty() {
-		return
-	}
-	if file.Mapping != 0 && (!file.IsFinished || file.HasGap) {
-		w.rewindFile(file)
-	}
-	file.Mapping, file.isChanged = w.mappingHash, true
-}
-
-// rewindFile makes the next read start at the first byte of file, unless its receipts would get other ids.
+// rewindFile makes the next read start at the first byte of file, unless its saved receipts would get other ids.
 func (w *Watcher) rewindFile(file *watchedFile) {
 	if file.Scheme == 0 || file.Scheme == w.scheme {
-		w.addFormerContent(file.fileRecord) // A copy and a truncation can precede that read, and both need the header.
-		file.Position = file.Position.Truncate()
+		file.Position = file.Position.Truncate() // A truncation can precede that read, and needs the header.
 	}
-	file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
+	file.HasUncheckedOmission, file.isChanged = false, true
+	w.markUnread(file)
 }
 
 // readState says which receipts of a file have ended. openSince is that of importer.JournalRequest.
@@ -127,216 +161,172 @@ type readState struct {
 func (w *Watcher) getReadState(file *watchedFile) readState {
 	idleTime := w.getIdleTime(file)
 	switch {
-	case file.IsFinished, idleTime >= max(gapDelay, w.IdleTimeout), file.IsRotated && idleTime >= rotationDelay:
+	case file.isUnread && !file.IsFinished: // Another file may turn out to continue it.
+		return readState{JournalState: importer.JournalGrowing}
+	case file.IsFinished, idleTime >= max(closeDelay, w.IdleTimeout), file.IsRotated && idleTime >= rotationDelay:
 		return readState{JournalState: importer.JournalClosed}
 	case w.IdleTimeout != 0 && idleTime >= w.IdleTimeout:
 		return readState{JournalState: importer.JournalIdle}
-	case idleTime < rotationDelay, !file.Unread.isEmpty():
+	case idleTime < rotationDelay:
 		return readState{JournalState: importer.JournalGrowing}
 	}
-	openSince := w.getClosingEnd(file.Pending)
+	openSince := w.getClosingEnd()
 	if w.IdleTimeout == 0 && idleTime >= dayEndMargin {
 		if file.Pending.isEmpty() {
 			return readState{JournalState: importer.JournalIdle}
 		}
 		// The days before this one close within dayEndMargin.
-		calendar, delay := w.Options.Catalog.Stores[0].Calendar, w.Options.Catalog.GetLateWindow()-dayEndMargin
-		day, _ := calendar.GetSlot(w.latestTime.Add(-max(delay, dayEndMargin)))
+		calendar, delay := w.getCalendar(), w.Options.Catalog.GetLateWindow()-dayEndMargin
+		day, _ := calendar.GetSlot(w.current.storeTime.Add(-max(delay, dayEndMargin)))
 		if start, _ := calendar.GetDayBounds(day); start.After(openSince) {
 			openSince = start
 		}
 	}
-	switch {
-	case !file.Pending.First.Before(openSince):
+	if !file.Pending.First.Before(openSince) {
 		return readState{JournalState: importer.JournalGrowing}
-	case file.Pending.Last.Before(openSince):
-		return readState{JournalState: importer.JournalIdle}
 	}
 	return readState{importer.JournalIdle, openSince}
 }
 
-func (w *Watcher) readJournal(
-	ctx context.Context, file *watchedFile, state readState,
-) (journal importer.Journal, err error) {
-	isLegacy := file.LegacySize > 0 && !file.IsFinished
-	if isLegacy {
-		state = readState{JournalState: importer.JournalGrowing}
+func (w *Watcher) newRequest(
+	file *watchedFile, position importer.JournalPosition, state readState,
+) importer.JournalRequest {
+	return importer.JournalRequest{
+		Options: w.Options, Path: file.Status.Name, Position: position, Now: w.current.storeTime,
+		State: state.JournalState, OpenSince: state.openSince, StepBytes: w.stepBytes, TaxDay: w.state.TaxDay,
 	}
-	size := cmp.Or(file.LegacySize, file.Status.Size)
-	err = w.withHandle(file, func(handle *os.File) error {
-		input := io.NewSectionReader(handle, 0, size)
-		journal, err = importer.ReadJournal(ctx, input, importer.JournalRequest{
-			Options: w.Options, Path: file.Status.Name, Position: file.Position, Now: w.latestTime,
-			State: state.JournalState, OpenSince: state.openSince, StepBytes: w.stepBytes, IsLegacy: isLegacy,
-			TaxDay: w.state.TaxDay,
-		})
-		if info, statError := handle.Stat(); statError == nil && info.Size() < size {
-			return fs.ErrNotExist // It has been truncated since the listing.
-		} else if file.LegacySize > 0 {
-			return cmp.Or(file.checkLegacyPrefix(handle), err)
-		}
+}
+
+func (w *Watcher) readJournal(
+	ctx context.Context, file *watchedFile, position importer.JournalPosition, state readState,
+) (journal importer.Journal, err error) {
+	err = file.withContent(func(content *io.SectionReader) error {
+		journal, err = importer.ReadJournal(ctx, content, w.newRequest(file, position, state))
 		return err
 	})
 	return journal, err
 }
 
+// readContent returns the next part of file, which has no receipt if it is a totals file.
+func (w *Watcher) readContent(ctx context.Context, file *watchedFile, state readState) (importer.Journal, error) {
+	file.readState = state
+	if file.Position.End > 0 {
+		journal, err := w.readJournal(ctx, file, file.Position, state)
+		if !errors.Is(err, importer.ErrJournalReplaced) {
+			return journal, err
+		}
+		// Only a file that has left stays rotated, since the inode of another can have been reused.
+		file.fileRecord = fileRecord{
+			Status: file.Status, Position: file.Position.Truncate(), Mapping: w.mappingHash, MovedPath: file.MovedPath,
+			IsRotated: file.IsRotated && !file.listed.isPresent,
+		}
+		file.readState, file.isChanged = readState{JournalState: importer.JournalGrowing}, true
+	}
+	totalsError := w.readTotals(ctx, file)
+	if !errors.Is(totalsError, csvfile.ErrNoTotalsHeader) {
+		return importer.Journal{}, totalsError
+	}
+	journal, err := w.readJournal(ctx, file, file.Position, file.readState)
+	if err == nil {
+		return journal, nil
+	}
+	// A till that keeps its file open repeats no header after a truncation, so the next rotated copy lacks one.
+	if position, hasHeader := w.findCommonHeader(); hasHeader {
+		journal, headerError := w.readJournal(ctx, file, position, file.readState)
+		if headerError == nil && slices.ContainsFunc(journal.Receipts,
+			func(r importer.JournalReceipt) bool { return r.RejectionCode == "" }) {
+			return journal, nil
+		}
+	}
+	return journal, fmt.Errorf("%w (nor is it a totals file: %w)", err, totalsError)
+}
+
+// findCommonHeader returns the start of a file without a header, if the CSV files have exactly one.
+func (w *Watcher) findCommonHeader() (common importer.JournalPosition, isFound bool) {
+	for _, file := range w.files {
+		start := file.Position.Truncate()
+		if start.Format != "csv" || start.InheritedHeader == nil {
+			continue
+		} else if isFound && !bytes.Equal(start.InheritedHeader, common.InheritedHeader) {
+			return common, false
+		}
+		common, isFound = start, true
+	}
+	return common, isFound
+}
+
 // readFile saves the whole receipts of the next part of file.
 func (w *Watcher) readFile(ctx context.Context, file *watchedFile, state readState) error {
-	journal, err := w.readJournal(ctx, file, state)
-	if errors.Is(err, importer.ErrJournalReplaced) {
-		file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
-		if !w.state.IsTimeUnknown {
-			file.Unread = file.Unread.include(w.sink.GetTime()) // It can follow the listing.
-		}
-		w.loseContent(file, file.readStatus, file.LegacySize == 0)
-		state = readState{JournalState: importer.JournalGrowing}
-		journal, err = w.readJournal(ctx, file, state)
-	}
-	if err != nil && ctx.Err() == nil && w.inheritHeader(file) {
-		journal, err = w.readJournal(ctx, file, state)
-	}
-	if ctx.Err() != nil {
-		return ctx.Err()
-	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrClosed) { // The next listing shows what has happened.
-		file.Unread = file.Unread.include(w.previousListingTime, w.state.StoreTime)
-		file.nextReadAt = time.Now().Add(pollInterval)
-		return nil
-	}
-	before := file.fileRecord
-	var omitted []importer.JournalReceipt
-	if err == nil {
-		if err := w.reportZeroedStart(file, journal); err != nil {
-			return err
-		}
-		w.state.TaxDay = max(w.state.TaxDay, journal.TaxDay)
-		omitted = w.omitHistory(file, &journal)
-		if err := w.saveReceipts(file, journal.Receipts, file.LegacySize > 0); err != nil {
-			return err
-		}
-	}
-	file.HasReadError = err != nil
-	if err != nil {
-		w.noteUnreadable(file, err)
-	} else {
-		w.noteProgress(file, journal, omitted)
-		w.noteUnlistedStore(file, journal, before.Unreadable)
-	}
-	file.readRevision, file.readState, file.isInterrupted = w.Options.Catalog.Revision, state, false
-	file.readTaxDay = w.state.TaxDay
-	file.hasMore, file.isNew, file.readStatus = err == nil && journal.HasMore, false, file.Status
+	journal, err := w.readContent(ctx, file, state)
+	scheme := file.Scheme
 	switch {
-	case file.hasMore:
-	case file.LegacySize > 0:
-		file.LegacySize, file.LegacyHash, file.hasMore = 0, 0, true
+	case ctx.Err() != nil:
+		w.markUnread(file)
+		return ctx.Err()
+	case errors.Is(err, fs.ErrNotExist): // The next listing shows what has happened.
+		w.markUnread(file)
+		file.hasMore = false
+		return nil
+	case err != nil:
+		file.problem = fmt.Errorf("%s: %s", file.Status.Name, strings.TrimPrefix(err.Error(), file.Status.Name+": "))
+		journal = importer.Journal{Next: file.Position}
 	default:
-		file.Unread = period{}
-		if file.InitialEnd < 0 && err == nil {
-			file.InitialEnd, file.InitialHash, file.isChanged = file.Position.End, file.Position.Hash, true
+		w.markUnread(file)
+		w.omitExpiredReceipts(file, &journal)
+		if err := w.saveReceipts(file, journal.Receipts, w.sink.SaveLines); err != nil {
+			return err
 		}
+		file.problem = nil
 	}
-	if file.IsFinished { // The same bytes are saved or a gap already.
-		file.Pending, file.Unreadable = period{}, period{}
+	if value := journal.Next.UnlistedStore; value != file.Position.UnlistedStore {
+		w.Logger.Warn("records of a store value that the mapping's stores lacks are skipped; add it if it is this store",
+			"file", file.Status.Name, "value", value)
 	}
-	unsaved, wasUnsaved := file.Pending.join(file.Unreadable), before.Pending.join(before.Unreadable)
-	file.isDeferred = true
-	file.isChanged = file.isChanged || w.roundToDays(unsaved) != w.roundToDays(wasUnsaved) ||
-		file.Scheme != before.Scheme || file.LegacySize != before.LegacySize
+	w.state.TaxDay = max(w.state.TaxDay, journal.TaxDay)
+	w.state.HasLinkedFormat = w.state.HasLinkedFormat || journal.Next.End > 0 && journal.Next.Format != "csv"
+	w.notePending(file, journal.Receipts)
+	file.Position, file.HasReadError, file.IsGzip = journal.Next, err != nil, journal.IsArchive
+	file.HasSkippedRecords = file.HasSkippedRecords || err != nil || journal.Next.UnlistedStore != ""
+	file.readRevision, file.readTaxDay = w.Options.Catalog.Revision, w.state.TaxDay
+	file.hasMore, file.isUnread, file.isNew = journal.HasMore, journal.HasMore, false
+	file.isDeferred, file.isChanged = true, file.isChanged || file.Scheme != scheme
+	file.hasPartialRecord = journal.HasPartialRecord ||
+		slices.ContainsFunc(journal.Receipts, func(r importer.JournalReceipt) bool { return r.IsUndated && r.MayGrow })
 	return nil
 }
 
-// omitHistory removes the receipts that the directory had at its first listing, and that are too old for a gateway. The
-// lane claims no time before that listing, so their days are exact only if an import or an earlier outbox had them.
-func (w *Watcher) omitHistory(file *watchedFile, journal *importer.Journal) (omitted []importer.JournalReceipt) {
-	windowStart := w.state.StoreTime.AddDate(0, 0, -w.Options.Catalog.CorrectionWindowDays)
-	isTooOld := func(r importer.JournalReceipt) bool { return r.Time.Before(windowStart) }
-	if file.InitialEnd == 0 && slices.ContainsFunc(journal.Receipts, isTooOld) {
-		w.inheritInitialEnd(file)
-	}
+// omitExpiredReceipts removes the receipts that are too old for a gateway. Their days lack them, so they are exact only
+// if an import has them.
+func (w *Watcher) omitExpiredReceipts(file *watchedFile, journal *importer.Journal) {
+	windowStart := w.current.storeTime.Add(-time.Duration(w.Options.Catalog.CorrectionWindowDays) * 24 * time.Hour)
+	omittedCount := 0
 	journal.Receipts = slices.DeleteFunc(journal.Receipts, func(r importer.JournalReceipt) bool {
-		isOmitted := (file.InitialEnd < 0 || r.Offset < file.InitialEnd) && isTooOld(r)
-		if isOmitted && w.state.IsTimeUnknown {
-			omitted, file.HasUncheckedOmission, file.isChanged = append(omitted, r), true, true
-		} else if isOmitted { // A later export can repeat it at another offset.
-			entry := w.buildFingerprint(&r)
-			entry.IsSaved = true
-			w.fingerprints.putEntry(entry)
-			w.fingerprints.markRepeated(r.Time, w.state.StoreTime)
-			omitted = append(omitted, r)
+		isExpired := r.Time.Before(windowStart)
+		if isExpired && !w.isSaved(&r) {
+			omittedCount++
 		}
-		return isOmitted
+		return isExpired
 	})
-	if file.InitialEnd < 0 && len(omitted) > 0 {
+	if omittedCount > 0 {
+		file.HasUncheckedOmission = file.HasUncheckedOmission || !w.current.isClockChecked
 		w.Logger.Warn("a file has receipts from before the correction window, which only storesum import records",
-			"file", file.Status.Name)
+			"file", file.Status.Name, "receipt_count", omittedCount)
 	}
-	return omitted
 }
 
-// noteUnreadable keeps the earliest time that the file can lack. Its pending receipts can no longer be finished.
-func (w *Watcher) noteUnreadable(file *watchedFile, err error) {
-	file.problem = fmt.Errorf("%s: %s", file.Status.Name, strings.TrimPrefix(err.Error(), file.Status.Name+": "))
-	file.Unreadable = file.Unreadable.join(file.Pending).join(file.Unread)
-	if !file.Unread.isEmpty() {
-		file.Unreadable = file.Unreadable.include(file.Unread.First.Add(-exportLag))
-	}
-	file.Pending, file.pendingEntries = period{}, nil
-}
-
-// noteProgress follows the saving of journal. The omitted receipts only identify the file's content.
-func (w *Watcher) noteProgress(file *watchedFile, journal importer.Journal, omitted []importer.JournalReceipt) {
-	if file.Position.End == 0 {
-		file.filledAt = time.Now()
-	} else if journal.Next.End > file.Position.End && !file.hasMore && time.Since(file.filledAt) >= maxWriteTime {
-		file.IsAppended = true
-	}
-	receipts := slices.Concat(journal.Receipts, omitted)
-	w.markers.noteCopies(file, receipts, journal.IsArchive)
-	var markers []*marker
-	var times period
-	var last *importer.JournalReceipt
-	isCut := false
-	file.Pending, file.pendingEntries = period{}, nil
+// notePending follows the saving of receipts, which has each receipt of file that may grow.
+func (w *Watcher) notePending(file *watchedFile, receipts []importer.JournalReceipt) {
+	file.Pending, file.pendingTimes = period{}, nil
 	for index := range receipts {
 		r := &receipts[index]
-		if r.IsUndated {
-			isCut = isCut || r.MayGrow
-			continue
-		}
-		if r.ID != "" && (last == nil || r.Offset > last.Offset) {
-			last = r
-		}
-		if index >= len(journal.Receipts) {
+		if !r.MayGrow || r.IsUndated || w.isSaved(r) {
 			continue
 		}
 		instant := r.Time
-		if lead := instant.Sub(w.latestTime); lead > receipt.MaxFutureTime ||
-			r.RejectionCode != "" && -lead > mapping.DaysPerYear*24*time.Hour {
-			instant = w.state.StoreTime // The till's clock is wrong.
+		if instant.Sub(w.current.storeTime) > receipt.MaxFutureTime { // One of the two clocks is wrong.
+			instant = w.current.storeTime
 		}
-		times = times.include(instant)
-		if r.MayGrow && !w.isSaved(r) {
-			file.Pending, markers = file.Pending.include(instant), append(markers, newReceiptMarker(r))
-			file.pendingEntries = append(file.pendingEntries, w.buildFingerprint(r))
-		}
+		file.Pending = file.Pending.include(instant)
+		file.pendingTimes = append(file.pendingTimes, slices.Repeat([]time.Time{instant}, max(len(r.Lines), 1))...)
 	}
-	w.indexPending(file)
-	if last != nil {
-		w.markJournal(file)
-		w.noteLanes(file, receipts)
-		w.noteSuccessor(file)
-		w.markers.replaceMarkers(file, append(markers, newReceiptMarker(last)))
-	}
-	// A cut file can lack receipts of any time from that of its latest part on.
-	switch hasGrown := journal.Next.End > file.Position.End; {
-	case !isCut && (!journal.HasPartialRecord || journal.HasMore):
-		file.Unreadable = period{}
-	case !isCut && hasGrown && !times.isEmpty() && !file.Unread.isEmpty():
-		file.Unreadable = times.include(file.Unread.Last)
-	case file.Position.End == 0 && !file.IsAppended && !file.Unread.isEmpty():
-		file.Unreadable = file.Unreadable.join(file.Unread).include(file.Unread.First.Add(-exportLag))
-	default:
-		file.Unreadable = file.Unreadable.join(file.Unread).join(times)
-	}
-	file.Position, file.problem = journal.Next, nil
-	w.state.HasLinkedFormat = w.state.HasLinkedFormat || journal.Next.Format != "" && journal.Next.Format != "csv"
 }

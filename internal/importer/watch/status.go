@@ -19,11 +19,11 @@ const (
 	flushTimeout, closeRequestDuration = rotationDelay + 3*pollInterval, time.Minute
 )
 
-// status says what is saved of the listing that was made at listedAt.
+// status says what is saved of the directory.
 type status struct {
-	listedAt time.Time
-	// unread has the times at which unread bytes were written, and pending the days that lack receipts.
-	unread   period
+	// readAt is when the last listing was made of which every byte is read.
+	readAt time.Time
+	// pending has the days that lack receipts, in order.
 	pending  []lane.Span
 	calendar calendar.Calendar
 }
@@ -31,50 +31,45 @@ type status struct {
 // closeRequest asserts that the tills have ended each receipt before dayEnd.
 type closeRequest struct{ dayEnd, requestedAt time.Time }
 
-// publishStatus limits the claims to what is saved of the listing at through. It returns problem, or else a file's.
-func (w *Watcher) publishStatus(through time.Time, problem error) error {
-	current := &status{listedAt: w.savedListingAt, calendar: w.Options.Catalog.Stores[0].Calendar}
-	var periods []period
-	for _, lost := range w.losses {
-		periods = append(periods, lost.period)
+// publishStatus limits the claims to what is saved of the listing at processed. It returns problem, or else a file's.
+func (w *Watcher) publishStatus(processed listingTime, problem error) error {
+	current := &status{readAt: processed.listedAt, calendar: w.getCalendar()}
+	through, isAwaited := processed.storeTime, false
+	limitClaim := func(instant time.Time) { // Remote callers see the claim, so it must not time a receipt.
+		if hour := instant.Truncate(time.Hour); hour.Before(through) {
+			through = hour
+		}
 	}
 	for _, file := range w.listInOrder() {
-		current.unread, problem = current.unread.join(file.Unread), cmp.Or(problem, file.problem)
-		if unsaved := file.Pending.join(file.Unreadable); !unsaved.isEmpty() {
-			periods = append(periods, unsaved)
+		problem, isAwaited = cmp.Or(problem, file.problem), isAwaited || file.isAwaited()
+		if file.isUnread {
+			limitClaim(file.unreadSince.storeTime)
+			current.readAt = slices.MinFunc([]time.Time{current.readAt, file.unreadSince.listedAt}, time.Time.Compare)
+		}
+		if !file.Pending.isEmpty() {
+			limitClaim(file.Pending.First)
+			firstDay, _ := current.calendar.GetSlot(file.Pending.First)
+			lastDay, _ := current.calendar.GetSlot(file.Pending.Last)
+			start, _ := current.calendar.GetDayBounds(firstDay)
+			_, end := current.calendar.GetDayBounds(lastDay)
+			current.pending = append(current.pending,
+				lane.Span{Since: max(start.UnixMilli(), 0), Through: max(end.UnixMilli(), 0)})
 		}
 	}
-	slices.SortFunc(periods, func(a, b period) int { return a.First.Compare(b.First) })
-	unsaved := current.unread
-	for _, lacking := range periods {
-		unsaved = unsaved.join(lacking)
-		days := w.roundToDays(lacking)
-		lastDay, _ := current.calendar.GetSlot(days.Last)
-		_, end := current.calendar.GetDayBounds(lastDay)
-		span := lane.Span{Since: max(days.First.UnixMilli(), 0), Through: max(end.UnixMilli(), 0)}
-		if last := len(current.pending) - 1; last >= 0 && span.Since <= current.pending[last].Through {
-			current.pending[last].Through = max(current.pending[last].Through, span.Through)
-		} else {
-			current.pending = append(current.pending, span)
-		}
-	}
-	if !slices.ContainsFunc(w.listInOrder(), (*watchedFile).isAwaited) {
-		w.sink.SetReadThrough(through)
-	}
-	// Remote callers see the claim, so it must not time a receipt.
-	if hour := unsaved.First.Truncate(time.Hour); !unsaved.isEmpty() && hour.Before(through) {
-		through = hour
+	current.pending = lane.JoinSpans(current.pending, lane.MaxExceptCount)
+	if !isAwaited {
+		w.sink.SetReadThrough(processed.storeTime)
 	}
 	w.sink.SetSourceStatus(through, current.pending, problem)
 	w.status.Store(current)
 	return problem
 }
 
-// FlushDay waits until the receipts of day that the files had at the call are saved. The call asserts that the tills
+// FlushDay waits until the receipts up to day that the files had at the call are saved. The call asserts that the tills
 // have ended that day, so an idle file's last receipts no longer wait for the night. A gateway refuses that assertion
 // before the day's end, so such a call changes nothing. It is safe for concurrent use.
 func (w *Watcher) FlushDay(ctx context.Context, day cell.Day) error {
-	start, end := w.status.Load().calendar.GetDayBounds(day)
+	_, end := w.status.Load().calendar.GetDayBounds(day)
 	if w.sink.GetTime().Before(end) {
 		return nil
 	}
@@ -84,25 +79,22 @@ func (w *Watcher) FlushDay(ctx context.Context, day cell.Day) error {
 	defer cancel()
 	for {
 		current := w.status.Load()
-		isPending := slices.ContainsFunc(current.pending, func(span lane.Span) bool {
-			return span.Since < end.UnixMilli() && start.UnixMilli() < span.Through
-		})
-		if !isPending && current.unread.isEmpty() && current.listedAt.After(request.requestedAt) {
+		isPending := len(current.pending) > 0 && current.pending[0].Since < end.UnixMilli()
+		if !isPending && current.readAt.After(request.requestedAt) {
 			return nil
 		}
 		select {
 		case <-time.After(pollInterval / 10):
 		case <-ctx.Done():
-			return errors.New("a watched file has receipts of that day that are unread, unfinished or unreadable")
+			return errors.New("a watched file has receipts of that day that are unread or unfinished")
 		}
 	}
 }
 
-// getClosingEnd returns the end of the day that a till is closing, or the zero time unless pending starts before it.
-func (w *Watcher) getClosingEnd(pending period) time.Time {
+// getClosingEnd returns the end of the day that is being closed, or the zero time.
+func (w *Watcher) getClosingEnd() time.Time {
 	request := w.closeRequest.Load()
-	if request == nil || time.Since(request.requestedAt) >= closeRequestDuration || pending.isEmpty() ||
-		!pending.First.Before(request.dayEnd) {
+	if request == nil || time.Since(request.requestedAt) >= closeRequestDuration {
 		return time.Time{}
 	}
 	return request.dayEnd

@@ -1,13 +1,12 @@
-// Package watch saves the receipts of the files that tills append, rotate and repeat in one directory. Every byte that
-// a till may have written is in one of three states, each of which outlasts a restart: saved, holding back the lane's
-// claim, or reported as a gap. See journal/decisions/watched-file-state.md.
+// Package watch saves the receipts of the files that tills append, rotate and repeat in one directory, and closes each
+// day with the control totals that it finds there. A file never proves that it is whole, so the watcher accounts for no
+// loss and guesses no repeat: a gateway leaves each day unverified until its totals agree.
+// See journal/decisions/watched-totals.md.
 package watch
 
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -20,22 +19,21 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/importer"
 	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/tilltotals"
 	"github.com/storesum/storesum/internal/lane"
 )
-
-// clockCheckTimeout is how long the first read waits for a gateway that has sent its catalog to confirm the clock.
-const clockCheckTimeout = pollInterval * 3 / 4
 
 // Sink is the relay.
 type Sink interface {
 	// GetTime returns the store's time.
 	GetTime() time.Time
-	// IsClockChecked reports whether a gateway has confirmed that time. Until then it can be wrong by years, so
-	// receipts are saved, but no gap is dated by it.
+	// IsClockChecked reports whether a gateway has confirmed that time. Until then it can be wrong by years.
 	IsClockChecked() bool
 	// GetStopTime returns the store's time at which the relay last ran before this process, or the zero time.
 	GetStopTime() time.Time
@@ -47,11 +45,21 @@ type Sink interface {
 	SetReadThrough(through time.Time)
 	GetAnnotations() map[string][]byte
 	StageAnnotation(name string, value []byte)
+	// ListAwaitedTotals returns the ended days whose control totals the active gateway needs and lacks.
+	ListAwaitedTotals() []cell.DayRange
+	// SetUnverifiedDays replaces that list of the relay's status.
+	SetUnverifiedDays([]client.UnverifiedDay)
+	// CloseDays calls FlushDay, delivers the outbox, and then closes each day with its totals. It calls onResult for each.
+	CloseDays(ctx context.Context, totals map[cell.Day]map[string]int64,
+		onResult func(day cell.Day, differingFields []string, err error))
 }
 
 // Config holds the parameters of New.
 type Config struct {
-	Directory, Pattern string
+	Directory string
+	Patterns  []string
+	// Tills has the tills whose reports sum to a day's totals. Without any, a day needs one row for the whole store.
+	Tills []string
 	// StateDirectory gets the fingerprints of the saved receipts, whose hashes Key keeps secret.
 	StateDirectory string
 	Key            []byte
@@ -79,63 +87,82 @@ type Watcher struct {
 	// settings has the catalog and the mapping of the current reads.
 	settings *mapping.Settings
 
-	// state is that of the last listing, and savedState that of the annotation.
-	state, savedState directoryState
-	// listedAt is when the last listing was made, and previousListingTime the store's time at the one before it.
-	listedAt, previousListingTime time.Time
-	files                         map[fileID]*watchedFile
-	losses                        []loss
-	markers                       markerIndex
-	pendingByNumber               map[uint64][]pendingReceipt
-	formerLanes                   []formerLane
-	formerContents                []formerContent
-	legacyAnnotations             map[string][]byte
-	obsoleteAnnotations           map[string]bool
-	// legacyLossTime ends the last loss for legacyAnnotations that no file has matched.
-	legacyLossTime time.Time
-	// missingFoundAt is when a listing last lacked a journal of state.Missing.
-	missingFoundAt time.Time
-	// hadOtherNames is set if a listing of an unknown time has had other names. A later one shows the downtime.
-	hadOtherNames bool
-	// latestTime is the later of StoreTime and an unchecked clock.
-	latestTime, clockCheckDeadline time.Time
-	// savedListingAt is when the last listing was made whose processing met no error.
-	savedListingAt time.Time
-	status         atomic.Pointer[status]
-	closeRequest   atomic.Pointer[closeRequest]
-	// prunedDay is the UTC day on which old fingerprints were last deleted.
+	// savedState is that of the annotation, and savedAt is when the deferred changes were last saved.
+	state, savedState   directoryState
+	savedAt             time.Time
+	hasUncommittedState bool
+	obsoleteAnnotations map[string]bool
+	// migration is nil unless an earlier release has left state that is not converted yet.
+	migration *migration
+	// previousListing is the last one before current that had no problem.
+	current         listing
+	previousListing listingTime
+	files           map[fileID]*watchedFile
+	closer
+	status       atomic.Pointer[status]
+	closeRequest atomic.Pointer[closeRequest]
+	// prunedDay is the business day on which old fingerprints and totals were last deleted.
 	prunedDay cell.Day
 }
 
 // New checks config, and stops the claims of sink until the first poll. Each poll checks the mapping, which can name a
 // category that only a later catalog has.
-func New(config Config, sink Sink) (w *Watcher, err error) {
-	if _, err := filepath.Match(config.Pattern, ""); err != nil || config.IdleTimeout < 0 {
-		return nil, fmt.Errorf("the pattern %q is malformed, or the idle timeout %s is negative",
-			config.Pattern, config.IdleTimeout)
+func New(config Config, sink Sink) (*Watcher, error) {
+	for _, pattern := range config.Patterns {
+		if _, err := filepath.Match(pattern, ""); err != nil {
+			return nil, fmt.Errorf("the pattern %q is malformed", pattern)
+		}
+	}
+	if config.IdleTimeout < 0 {
+		return nil, fmt.Errorf("the idle timeout %s is negative", config.IdleTimeout)
 	}
 	if _, err := os.ReadDir(config.Directory); err != nil {
 		return nil, err
 	}
-	encodedMapping, _ := json.Marshal(config.Options.Mapping) // It has only strings, numbers and maps of them.
-	w = &Watcher{
-		Config: config, sink: sink, mappingHash: xxh3.Hash(encodedMapping), scheme: hashScheme(config.Options.Mapping),
-		files: map[fileID]*watchedFile{}, legacyAnnotations: map[string][]byte{}, obsoleteAnnotations: map[string]bool{},
+	tills, err := normalizeTills(config.Tills)
+	if err != nil {
+		return nil, err
+	}
+	config.Tills = tills
+	w := &Watcher{
+		Config: config, sink: sink, mappingHash: xxh3.Hash(encodeJSON(config.Options.Mapping)),
+		scheme: hashScheme(config.Options.Mapping), files: map[fileID]*watchedFile{},
+		obsoleteAnnotations: map[string]bool{}, closer: closer{days: map[cell.Day]*dayTotals{}},
 		lister: &lister{
-			directory: config.Directory, pattern: config.Pattern, sink: sink, openLimit: getOpenLimit(),
+			directory: config.Directory, patterns: config.Patterns, sink: sink, openLimit: getOpenLimit(),
 			polled: make(chan struct{}, 1), listing: listing{files: map[fileID]listedFile{}},
 		},
 	}
-	w.fingerprints, err = openFingerprints(config.StateDirectory, w.loadState())
-	_ = w.publishStatus(time.Time{}, nil) // No file has been read, so none has a problem.
+	isNew, err := w.loadState()
+	if err != nil {
+		return nil, err
+	}
+	w.fingerprints, err = openFingerprints(config.StateDirectory, isNew)
+	_ = w.publishStatus(listingTime{}, nil) // No file has been read, so none has a problem.
 	return w, err
 }
+
+func normalizeTills(tills []string) (normalized []string, err error) {
+	for _, till := range tills {
+		code := mapping.NormalizeCode(till)
+		if code == tilltotals.WholeStore || slices.Contains(normalized, code) {
+			return nil, fmt.Errorf("the till %q is empty or listed twice", till)
+		}
+		normalized = append(normalized, code)
+	}
+	if normalized == nil {
+		return []string{tilltotals.WholeStore}, nil
+	}
+	return normalized, nil
+}
+
+func (w *Watcher) getCalendar() calendar.Calendar { return w.Options.Catalog.Stores[0].Calendar }
 
 // Run reads the directory until ctx ends.
 func (w *Watcher) Run(ctx context.Context) error {
 	var listers sync.WaitGroup
 	listers.Go(func() { w.lister.run(ctx) })
-	for lastProblem, through, hasMore := fmt.Sprint(nil), (time.Time{}), false; ctx.Err() == nil; {
+	for lastProblem, processed, hasMore := fmt.Sprint(nil), (listingTime{}), false; ctx.Err() == nil; {
 		if !hasMore {
 			select {
 			case <-w.lister.polled:
@@ -143,121 +170,169 @@ func (w *Watcher) Run(ctx context.Context) error {
 				continue
 			}
 		}
-		current := w.lister.takeListing()
+		current := w.lister.getListing()
 		problem := current.problem
 		hasMore = false
 		if current.files != nil {
 			var err error
-			hasMore, err = w.processListing(ctx, current)
+			w.applyListing(current)
+			hasMore, err = w.processListing(ctx)
 			problem = cmp.Or(problem, err)
 			if problem == nil {
-				w.savedListingAt = current.listedAt
-			}
-			if problem == nil || through.After(current.laneTime) { // An unchecked clock can have been fast.
-				through = current.laneTime
+				processed = current.listingTime
+			} else if processed.storeTime.After(current.storeTime) { // An unchecked clock can have been fast.
+				processed.storeTime = current.storeTime
 			}
 		}
-		problem = w.publishStatus(through, problem)
+		problem = w.publishStatus(processed, problem)
 		if text := fmt.Sprint(problem); text != lastProblem && ctx.Err() == nil {
 			w.Logger.Warn("the state of the watched directory has changed", "error", problem)
 			lastProblem = text
 		}
 	}
 	listers.Wait()
-	if last := w.lister.takeListing(); last.files != nil {
+	w.finishAttempt(true)
+	if last := w.lister.getListing(); last.files != nil {
 		w.applyListing(last)
 	}
 	w.lister.closeHandles()
+	if w.state.Version < stateVersion { // The migration needs the annotations as they are.
+		return nil
+	}
 	return w.saveState(true)
 }
 
-// processListing reads one part of each changed file. hasMore is set if some file has another.
-func (w *Watcher) processListing(ctx context.Context, current listing) (hasMore bool, err error) {
-	w.applyListing(current)
-	// The files are on record before any wait, and their sizes are read first, so the catalog is no older than any row.
-	if err := w.saveState(false); err != nil {
-		return false, err
+// applyListing brings the records up to current.
+func (w *Watcher) applyListing(current listing) {
+	if w.current.problem == nil {
+		w.previousListing = w.current.listingTime
 	}
+	w.current = current
+	startByName := map[string]importer.JournalPosition{}
+	for _, file := range w.files {
+		if start := file.Position.Truncate(); start.InheritedHeader != nil {
+			startByName[file.Status.Name] = start
+		}
+	}
+	for id, listed := range current.files {
+		if w.files[id] == nil {
+			w.addFile(id, listed, startByName[listed.Name])
+		}
+	}
+	for id, listed := range current.files {
+		if listed.isPresent || listed.handle != nil {
+			w.applyStatus(w.files[id], listed)
+		} else if w.lister.releaseFile(id, listed.fileStatus) { // A file that returns is read as a new one.
+			w.forgetFile(w.files[id])
+		}
+	}
+}
+
+// addFile needs the header of the last file of that name, since a truncation can precede the first read.
+func (w *Watcher) addFile(id fileID, listed listedFile, start importer.JournalPosition) {
+	file := &watchedFile{id: id, listed: listed, isNew: true, isChanged: true}
+	file.Position, file.Mapping, file.listed.isPresent = start, w.mappingHash, true
+	w.markUnread(file)
+	w.files[id] = file
+	delete(w.obsoleteAnnotations, file.getAnnotationName())
+}
+
+func (w *Watcher) applyStatus(file *watchedFile, listed listedFile) {
+	previous := file.Status
+	hasMoved := previous.Name != "" && previous.Name != listed.Name || file.listed.isPresent != listed.isPresent
+	var movedPath []byte
+	if !listed.isPresent {
+		movedPath = []byte(listed.path)
+	}
+	file.isChanged = file.isChanged || hasMoved || string(file.MovedPath) != string(movedPath)
+	file.Status, file.listed, file.MovedPath = listed.fileStatus, listed, movedPath
+	file.IsRotated = file.IsRotated || hasMoved
+	w.areTotalsChanged = w.areTotalsChanged || hasMoved && file.totals != nil
+	if previous == file.Status {
+		return
+	}
+	if file.lacksAnnotation {
+		file.isChanged = true
+		delete(w.obsoleteAnnotations, file.getAnnotationName())
+	}
+	w.markUnread(file)
+	file.isArchived, file.lacksAnnotation, file.isDeferred = false, false, true
+	file.IsFinished = file.IsFinished && previous.Size == listed.Size && previous.ModifiedAt == listed.ModifiedAt &&
+		previous.HeadHash == listed.HeadHash
+}
+
+func (w *Watcher) forgetFile(file *watchedFile) {
+	delete(w.files, file.id)
+	w.obsoleteAnnotations[file.getAnnotationName()] = true
+	w.areTotalsChanged = w.areTotalsChanged || file.totals != nil
+}
+
+// processListing reads one part of each changed file. hasMore is set if some file has another.
+func (w *Watcher) processListing(ctx context.Context) (hasMore bool, err error) {
+	// The sizes of the files are read first, so the catalog is no older than any row.
 	catalog, err := w.RefreshCatalog(ctx)
 	if err != nil {
 		return false, err
-	}
-	if current.IsTimeUnknown && w.waitForClockCheck() {
-		return false, errors.New("the listing precedes the check of the relay's clock")
 	}
 	w.Options.Catalog = catalog
 	w.settings, err = mapping.NewSettings(catalog, w.Options.Mapping)
 	if err != nil {
 		return false, err
 	}
-	w.flagMissingJournals()
+	if err := w.migrateState(ctx); err != nil {
+		return false, err
+	}
+	if err := w.saveState(false); err != nil { // A restart keeps no fingerprint without the directory's annotation.
+		return false, err
+	}
 	hasMore, err = w.advanceFiles(ctx)
 	if err == nil {
-		err = w.settleLosses()
+		err = w.closeDays(ctx)
 	}
 	err = cmp.Or(err, w.saveState(false))
-	if today := cell.GetDay(w.state.StoreTime.UTC()); err == nil && today != w.prunedDay && !w.state.IsTimeUnknown {
-		// This is the default retention of the outbox.
-		w.prunedDay, err = today, w.fingerprints.deleteBefore(today-cell.Day(3*catalog.CorrectionWindowDays+8),
-			w.state.StoreTime)
+	if today := w.settings.GetBusinessDay(w.current.storeTime); err == nil && today != w.prunedDay &&
+		w.current.isClockChecked {
+		// This is the default retention of the outbox, from which another gateway can get these days.
+		firstDay := today - cell.Day(3*catalog.CorrectionWindowDays+8)
+		w.deleteTotalsBefore(firstDay)
+		w.prunedDay, err = today, w.fingerprints.deleteBefore(firstDay)
 	}
 	return hasMore && err == nil, err
 }
 
-// waitForClockCheck reports whether the clock is checked by now, so that the next listing has a known time. It waits
-// only within clockCheckTimeout of its first call.
-func (w *Watcher) waitForClockCheck() bool {
-	w.clockCheckDeadline = cmp.Or(w.clockCheckDeadline, time.Now().Add(clockCheckTimeout))
-	for !w.sink.IsClockChecked() && time.Now().Before(w.clockCheckDeadline) {
-		time.Sleep(clockCheckTimeout / 10)
-	}
-	return w.sink.IsClockChecked()
-}
-
-// listInOrder puts a rotated file before its successor, so that a sale precedes its void, and an original its copy.
+// listInOrder puts a rotated file before its successor, so that a sale precedes its void.
 func (w *Watcher) listInOrder() []*watchedFile {
 	return slices.SortedFunc(maps.Values(w.files), func(a, b *watchedFile) int {
 		return cmp.Or(cmp.Compare(a.Status.ModifiedAt, b.Status.ModifiedAt), cmp.Compare(a.Status.Name, b.Status.Name),
-			a.ListedAt.Compare(b.ListedAt))
+			cmp.Compare(a.id.Inode, b.id.Inode))
 	})
 }
 
-// advanceFiles also releases the files that have left the directory, once they are finished or continued by another.
+// advanceFiles also releases the files that have left the directory, once they are finished.
 func (w *Watcher) advanceFiles(ctx context.Context) (hasMore bool, err error) {
-	files, latestByName := w.listInOrder(), map[string]*watchedFile{}
-	absentCount := 0
+	files, absentCount := w.listInOrder(), 0
 	for _, file := range files {
 		if !file.listed.isPresent {
 			absentCount++
 		}
-		if latest := latestByName[file.Status.Name]; latest == nil || file.ListedAt.After(latest.ListedAt) {
-			latestByName[file.Status.Name] = file
-		}
 	}
 	for _, file := range files {
-		successor := latestByName[file.Status.Name]
-		// A program such as rsync writes a file again under another inode. The old one can end inside a receipt.
-		isReplaced := !file.listed.isPresent && successor != file && file.Unread.isEmpty()
-		isContinued := isReplaced && areCopied(file.Markers, file.listed.idleSince.Add(-copyDelay), file.Status.Size)
-		if !isContinued && (!isReplaced || !successor.isAwaited()) {
-			if err := w.advanceFile(ctx, file); err != nil {
-				return false, fmt.Errorf("save %s: %w", file.Status.Name, err)
-			}
+		if err := w.advanceFile(ctx, file, files[max(len(files)-maxContinuationCount, 0):]); err != nil {
+			return false, fmt.Errorf("save %s: %w", file.Status.Name, err)
 		}
-		isDone := isContinued || !file.listed.isPresent && file.IsFinished && file.Unread.isEmpty() &&
-			w.getIdleTime(file) >= rotationDelay
+		isDone := !file.listed.isPresent && file.IsFinished && !file.isUnread && w.getIdleTime(file) >= rotationDelay
 		// A till that has the file open goes on writing to it, wherever it is moved.
-		mayGrow := !isContinued && file.listed.isLinked && w.getIdleTime(file) < gapDelay &&
+		mayGrow := file.listed.isLinked && w.getIdleTime(file) < closeDelay &&
 			absentCount <= w.lister.openLimit/descriptorRatio
-		if isDone && mayGrow && !file.IsArchived {
-			file.IsArchived, file.isChanged = true, true
-		} else if isDone && !mayGrow && w.lister.releaseFile(file.id, file.Status) {
+		if isDone && mayGrow {
+			file.isArchived = true
+		} else if isDone && w.lister.releaseFile(file.id, file.Status) {
 			w.forgetFile(file)
 			absentCount--
 		}
 		hasMore = hasMore || file.hasMore && !time.Now().Before(file.nextReadAt)
 	}
-	archived := slices.DeleteFunc(files, func(file *watchedFile) bool { return !file.IsArchived || file.lacksAnnotation })
+	archived := slices.DeleteFunc(files, func(file *watchedFile) bool { return !file.isArchived || file.lacksAnnotation })
 	for _, file := range archived[:max(len(archived)-maxArchivedCount, 0)] {
 		file.lacksAnnotation, w.obsoleteAnnotations[file.getAnnotationName()] = true, true
 	}

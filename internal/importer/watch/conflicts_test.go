@@ -5,12 +5,21 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/pos"
 )
 
 const (
 	earlierSales = "1,8,2026-01-11 15:00:07,milk,1,1.00\n1,9,2026-01-12 15:00:07,milk,1,1.00\n"
 	returnRow    = "1,2,2026-01-13 15:02:07,milk,1,1.00,return,9,1,2026-01-12"
 )
+
+// requireRefundGapLine requires the last line to be a malformed void, whose gap no control totals end.
+func (f *fixture) requireRefundGapLine() {
+	f.Helper()
+	if transaction, err := pos.Parse(f.lines[len(f.lines)-1]); err == nil || transaction.Type != pos.Void {
+		f.Errorf("the last line is %s, expected a malformed void", f.lines[len(f.lines)-1])
+	}
+}
 
 func TestCancelledReturnFlagsTheDayOfItsSale(t *testing.T) {
 	for _, exchanged := range []string{"", formatRows(2)} {

@@ -1,0 +1,48 @@
+# The relay closes a watched day with the totals beside its files
+
+This replaces [the accounting of each byte](watched-file-state.md), [the odds of a repeated export](odds-of-a-repeated-export.md) and the gaps of [unlisted store values](unlisted-store-values.md).
+[Watched days](watched-days.md) has the gateway's side.
+
+## Problem
+
+The watcher of 0.6.0 decided from names, sizes and times whether content was lost, and from statistics whether an export was a repeat.
+Seventeen open bugs were inputs that it missed or mistook, and each fix added a guess. No guess can see a till that writes nothing.
+Once a gateway demands totals, the guesses only add false gaps and dropped sales. But a store whose tills only write files has no one to post totals.
+
+## Choices
+
+None of these has a figure. They were judged by counterexamples, which are tests in `closer_test.go`.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which tills to expect | Learn them from receipts and reports; list them | `--watch-tills`. A till whose share is not mounted lacks both its journal and its report, and on a first day nothing is learned. The cost: an unused till needs a row of zeros. A day keeps the list of its first close, so an edit changes no old day. |
+| Which file has totals | A second pattern; the header | The header. No line-item export has `footfall`, and the default pattern needs no change. |
+| Two different rows of one till and date | The later wins; the larger wins; the sum; neither | Neither. They can be a correction or two shifts. Each other rule has a lost journal with which the chosen row agrees. |
+| Totals that change or become ambiguous after the close | Wait for the next close; first save a gap line | The gap line. A gateway refuses a fourth change in one day, and would stay exact on totals that the tills have withdrawn. |
+| When to close | At the report; once as many receipts are read | The count, until the late window ends. A report often precedes the nightly export, whose sales would then be late ones and lose their detail. The count only delays, and the gateway alone compares. |
+| When to repeat | At each connection; when the gateway's reply asks | The reply. A blind repeat runs a release for each of up to 113 days, and overwrites an operator's own totals. |
+| An invalid row | Fails the file, as in an import; fails its day | Its day. Tills append to one file for months. |
+| A record without a time | A gap of the days around it; only the log | The log. Its gap needed an identity that survives rotations, and agreeing totals would end it anyway. |
+| Receipts before the correction window | Omit those of the first listing; omit all | All. Their day needs an import in either case, and the first option tracked which copy had which prefix. |
+
+## What stays, and why
+
+- Fingerprints by lane, number and time, and the conflict of two contents under one id.
+- The gaps of refunds whose original has another id or is half of a receipt. No totals show the day to which a refund is linked.
+- A migration. Without one, the ids would still count once, but a changed reader would turn each receipt of 0.5.0 into a conflict.
+
+## What failed
+
+The first version took a file for continued only if its successor had its name, as 0.6.0 did. The model found a replaced file that was
+rotated a second later, whose old inode ended inside a row: 1 of 400 seeds. Now any of the 64 latest files that starts with all of its bytes continues it,
+which also covers a backup that is taken inside a receipt.
+
+The model then found a flaw of 0.6.0 in 1 of 1,000 seeds, which closes by the relay make frequent: the close of yesterday ended a cut last row of today.
+A close now always exempts the receipts of later days.
+
+## Results
+
+`TestExactDayEqualsTheTillsJournal` runs a real relay and gateway over three days, against the tills' journal.
+
+The costs: a repeated export that precedes its day's totals now counts twice, in a flagged day, until it is removed. A return that names its sale
+under a renamed lane is no longer flagged if exports overlapped; it equals the return of another store's receipt.
