@@ -49,6 +49,13 @@ func newGenerator(t *testing.T, seed uint64) *generator {
 
 // newGeneratorWithNodes draws the number of nodes from nodeCounts.
 func newGeneratorWithNodes(t *testing.T, seed uint64, nodeCounts ...int) *generator {
+	return newGeneratorWithStores(t, seed, 24, nil, nodeCounts...)
+}
+
+// newGeneratorWithStores calls adjustCatalog, unless it is nil, before the nodes start.
+func newGeneratorWithStores(
+	t *testing.T, seed uint64, storeCount int, adjustCatalog func(*generator, *chain.Catalog), nodeCounts ...int,
+) *generator {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), hasBreakdown: map[[2]int]bool{}, isHealthy: seed%3 == 1}
 	// Both periods have a change of clocks in Chicago and in Lord Howe (by half an hour).
 	g.first = parseDay(t, pick(g, "2026-10-01", "2026-03-05"))
@@ -68,8 +75,8 @@ func newGeneratorWithNodes(t *testing.T, seed uint64, nodeCounts ...int) *genera
 			ID: fmt.Sprint("c", index), Department: fmt.Sprint("d", index%3),
 		})
 	}
-	for position, index := range g.Perm(24) {
-		store := chainfile.FileStore{ID: fmt.Sprint("S", index), Region: file.Regions[position/8].ID}
+	for position, index := range g.Perm(storeCount) {
+		store := chainfile.FileStore{ID: fmt.Sprint("S", index), Region: file.Regions[3*position/storeCount].ID}
 		store.TimeZone = "America/Chicago"
 		if g.IntN(4) == 0 {
 			store.Region = pick(g, file.Regions...).ID
@@ -94,6 +101,9 @@ func newGeneratorWithNodes(t *testing.T, seed uint64, nodeCounts ...int) *genera
 	catalog, nodeCount := compileFile(t, file, previous), pick(g, nodeCounts...)
 	shardCount := [...]int{1, 1, 2, 6}[seed/2%4]
 	placeShards(catalog, nodeCount, shardCount, func(code int) int { return code * shardCount / len(file.Stores) })
+	if adjustCatalog != nil {
+		adjustCatalog(g, catalog)
+	}
 	g.file = file
 	g.testCluster = newTestCluster(t, t.TempDir(), catalog, nodeCount)
 	// It is later than every release, so the chain's time does not depend on the median store.
