@@ -23,18 +23,28 @@ type entry[T any] struct {
 
 // GetValue returns the value of key, and calls buildValue if the cache lacks it.
 func (c *Cache[T]) GetValue(key []byte, buildValue func() (value T, byteCount int)) T {
-	c.mutex.Lock()
-	cached, found := c.entries[string(key)]
-	c.mutex.Unlock()
-	if found {
-		return cached.value
-	}
-	value, byteCount := buildValue()
-	byteCount += entryBytes + len(key)
-	if byteCount <= maxCacheBytes {
-		c.addEntry(string(key), entry[T]{value, byteCount})
+	value, found := c.FindValue(key)
+	if !found {
+		var byteCount int
+		value, byteCount = buildValue()
+		c.AddValue(key, value, byteCount)
 	}
 	return value
+}
+
+// FindValue returns the value of key, or false.
+func (c *Cache[T]) FindValue(key []byte) (T, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	cached, found := c.entries[string(key)]
+	return cached.value, found
+}
+
+// AddValue inserts a value that takes byteCount, unless the cache has key or is too small.
+func (c *Cache[T]) AddValue(key []byte, value T, byteCount int) {
+	if added := (entry[T]{value, byteCount + entryBytes + len(key)}); added.byteCount <= maxCacheBytes {
+		c.addEntry(string(key), added)
+	}
 }
 
 func (c *Cache[T]) addEntry(key string, added entry[T]) {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,7 +14,6 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/refusal"
-	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // MaxBatchSize is the largest number of queries in a batch.
@@ -65,7 +65,8 @@ type batchRun struct {
 // batchEntry is one query of a batch. Its other fields are invalid once err is set.
 type batchEntry struct {
 	job
-	output *scan.Presentation
+	digest scan.QueryDigest
+	query  *scan.ResolvedQuery
 	// stores is the plan's selection, or an empty one if stores_of leaves no store.
 	stores         *layout.Selection
 	result         *model.Result
@@ -90,14 +91,17 @@ func (c *Coordinator) planBatch(
 	refusals, _ := ctx.Value(refusalsKey{}).([]error)
 	return r, r.runWithPermit(ctx, budget.Interactive, func() {
 		for index := range queries {
+			entry := &r.entries[index]
+			entry.digest = scan.ComputeDigest(&queries[index])
 			if index < len(refusals) && refusals[index] != nil {
-				r.entries[index].err = refusals[index]
+				entry.err = refusals[index]
 				continue
 			}
-			r.entries[index] = r.planEntry(&queries[index])
-			if err := r.checkStoresOf(index); err != nil {
-				r.entries[index].err = err
+			entry.query, entry.err = r.revision.planner.ResolveQuery(&queries[index], entry.digest, r.getToday)
+			if entry.err == nil {
+				r.planEntry(entry)
 			}
+			entry.err = cmp.Or(r.checkStoresOf(index), entry.err)
 		}
 	})
 }
@@ -135,20 +139,20 @@ func (r *batchRun) getOverdueThrough(first cell.Day) int64 {
 	return coverage.NewClockOnlyTime(now).Median
 }
 
-func (r *batchRun) planEntry(query *model.Query) batchEntry {
-	spec, output, err := scan.ResolveQuery(r.revision.Layout, query, r.getToday)
+// planEntry sets the job of entry from its query.
+func (r *batchRun) planEntry(entry *batchEntry) {
+	var chainTime, overdueThrough int64
+	if spec := entry.query.Spec; spec.CompareDays != 0 {
+		if last := cell.Day(spec.LastDay); r.revision.FirstClosedDay < last && mayBeOpen(last, r.now) {
+			chainTime = r.getClock()
+		}
+		overdueThrough = r.getOverdueThrough(cell.Day(spec.FirstDay))
+	}
+	p, err := r.revision.planner.PlanQuery(entry.query, chainTime, overdueThrough)
 	if err != nil {
-		return batchEntry{err: err}
+		panic(err) // A resolved query has a valid spec.
 	}
-	last := cell.Day(spec.LastDay)
-	if spec.CompareDays != 0 && r.revision.FirstClosedDay < last && mayBeOpen(last, r.now) {
-		spec.ChainTime = r.getClock()
-	}
-	if spec.CompareDays != 0 {
-		spec.OverdueThrough = r.getOverdueThrough(cell.Day(spec.FirstDay))
-	}
-	p := scan.NewPlan(r.revision.Layout, spec)
-	return batchEntry{job: newJob(p, r.reservation), output: output, stores: p.Selection}
+	entry.job, entry.stores = newJob(p, r.reservation), p.Selection
 }
 
 // listEntries returns the entries without an error that do, or do not, have stores_of.
@@ -267,7 +271,7 @@ func (x *execution) hasUnconfirmedSelection(unavailable model.StoreSet) bool {
 // confirmRevision requires a read barrier of any shard. Queries that select no store pass none of their own, and a
 // newer revision than this node's could select some.
 func (r *batchRun) confirmRevision(ctx context.Context) error {
-	x, wholeChain := r.newExecution(nil), scan.NewPlan(r.revision.Layout, &querypb.Spec{AllowPartial: true})
+	x, wholeChain := r.newExecution(nil), r.revision.planner.PlanWholeChain()
 	x.jobs, x.skipsScan = []job{newJob(wholeChain, r.reservation)}, true
 	gathered, err := r.runRound(ctx, x)
 	if err == nil && gathered.unavailable.Count() == len(r.revision.Catalog.Stores) {
@@ -298,7 +302,7 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 			t.SetDoubts(view)
 			entry.postings, entry.leftOut, entry.err = sums[index].postings, sums[index].leftOut, sums[index].err
 			if entry.err == nil {
-				entry.result, entry.err = scan.BuildResult(t, entry.output)
+				entry.result, entry.err = scan.BuildResult(t, entry.query.Output)
 			}
 			if entry.err == nil {
 				entry.result.ChainRevision = r.revision.Catalog.Revision

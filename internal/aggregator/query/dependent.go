@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -32,7 +33,7 @@ func (r *batchRun) checkStoresOf(index int) error {
 func (r *batchRun) computeDependentResults(ctx context.Context) error {
 	for index := range r.entries {
 		if r.entries[index].err == nil && r.queries[index].StoresOf != nil {
-			r.entries[index] = r.narrowEntry(index)
+			r.narrowEntry(&r.entries[index], &r.entries[*r.queries[index].StoresOf])
 		}
 	}
 	var scanned, empty []*batchEntry
@@ -58,23 +59,26 @@ func (r *batchRun) computeDependentResults(ctx context.Context) error {
 	return r.buildResults(ctx, append(scanned, empty...), append(gathered.sums, make([]jobSums, len(empty))...))
 }
 
-// narrowEntry plans the query at index for the stores in the rows of its source.
-func (r *batchRun) narrowEntry(index int) batchEntry {
-	entry, query := r.entries[index], r.queries[index]
-	source := &r.entries[*query.StoresOf]
+// narrowEntry plans entry for the available stores in the rows of source.
+func (r *batchRun) narrowEntry(entry, source *batchEntry) {
 	if source.err != nil {
-		return batchEntry{err: source.err}
+		*entry = batchEntry{digest: entry.digest, err: source.err}
+		return
 	}
-	column := source.result.GetDimension(model.DimensionStore).Compact()
-	query.Filter.Store = slices.DeleteFunc(column.Labels, func(id string) bool {
-		code := r.revision.Index.Stores[id]
-		return !entry.stores.StoreSet.Contains(code) || r.unavailable.Contains(code)
-	})
-	if len(query.Filter.Store) == 0 {
+	ids := source.result.GetDimension(model.DimensionStore).Compact().Labels
+	stores := make([]chain.StoreCode, 0, len(ids))
+	for _, id := range ids {
+		if code := r.revision.Index.Stores[id]; entry.stores.StoreSet.Contains(code) && !r.unavailable.Contains(code) {
+			stores = append(stores, code)
+		}
+	}
+	if len(stores) == 0 {
 		entry.stores = &layout.Selection{}
-		return entry
+		return
 	}
-	return r.planEntry(&query)
+	slices.Sort(stores)
+	entry.query = entry.query.SelectStores(stores)
+	r.planEntry(entry)
 }
 
 // hasSameVersions reports whether statuses has the batch's version of each store that entries select.

@@ -55,7 +55,7 @@ func TestPeerSendsTheStoresOfAScopeOnce(t *testing.T) {
 	request := &querypb.Request{
 		ChainRevision: run.revision.Catalog.Revision, Shards: []uint32{run.revision.Catalog.Stores[1].Shard},
 		KnownFingerprints: []uint64{0}, KnownGapFingerprints: []uint64{0},
-		Specs: []*querypb.Spec{run.entries[0].plan.Spec, run.entries[1].plan.Spec},
+		Specs: [][]byte{run.entries[0].plan.EncodedSpec, run.entries[1].plan.EncodedSpec},
 	}
 	response, err := c.nodes[1].answerPeer(t.Context(), request)
 	assertEqual(t, err, nil)

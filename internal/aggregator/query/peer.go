@@ -64,7 +64,7 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (*shardRe
 		KnownGapFingerprints: make([]uint64, len(a.shards)),
 	}
 	for _, j := range x.jobs {
-		request.Specs = append(request.Specs, j.plan.Spec)
+		request.Specs = append(request.Specs, j.plan.EncodedSpec)
 	}
 	result := &shardResult{statuses: make([]reportedStatus, len(a.shards))}
 	for index, shard := range a.shards {

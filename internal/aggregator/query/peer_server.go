@@ -81,10 +81,11 @@ func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *bud
 	}
 	x := &execution{Coordinator: c, revision: l, reservation: reservation, skipsScan: request.SkipsScan}
 	for _, spec := range request.Specs {
-		if !scan.IsValidSpec(l.Layout, spec) {
-			return nil, errMalformedRequest
+		p, err := l.planner.GetPlan(spec)
+		if err != nil {
+			return nil, err
 		}
-		x.jobs = append(x.jobs, newJob(scan.NewPlan(l.Layout, spec), reservation))
+		x.jobs = append(x.jobs, newJob(p, reservation))
 	}
 	if request.ReadsKnownSnapshots {
 		x.pinned = make([]reportedStatus, len(l.Shards))

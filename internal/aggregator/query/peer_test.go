@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
@@ -50,7 +51,7 @@ func replayResponse(c *testCluster, response []byte) ([]byte, *model.Result, err
 	if err != nil || gathered.sums == nil || gathered.sums[0].table == nil {
 		return node.request, nil, err
 	}
-	result, err := scan.BuildResult(gathered.sums[0].table, run.entries[0].output)
+	result, err := scan.BuildResult(gathered.sums[0].table, run.entries[0].query.Output)
 	return node.request, result, err
 }
 
@@ -106,7 +107,10 @@ func FuzzPeerRequest(f *testing.F) {
 	c, _ := newLoadedCluster(f, 1)
 	f.Add(decodeHex(f, pinnedRequest))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		decoded, hasMinVersions := &querypb.Request{}, func(spec *querypb.Spec) bool { return len(spec.MinVersions) > 0 }
+		decoded, hasMinVersions := &querypb.Request{}, func(encoded []byte) bool {
+			spec := &querypb.Spec{}
+			return proto.Unmarshal(encoded, spec) == nil && len(spec.MinVersions) > 0
+		}
 		if decodeMessage(request, decoded) == nil && slices.ContainsFunc(decoded.Specs, hasMinVersions) {
 			t.Skip("the request would wait for min_versions")
 		}

@@ -1,8 +1,8 @@
 package query
 
 import (
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -10,8 +10,10 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/memo"
 )
 
 // settleDuration is how long after a new revision a query waits for unavailable stores. Replicas count each other only
@@ -25,10 +27,11 @@ type revisionState struct {
 	// Catalog hides that of Layout, which may be an earlier revision with the same content.
 	Catalog *chain.Catalog
 	*layout.Layout
+	planner         *scan.Planner
 	tracker         *coverage.Tracker
 	remoteShards    []remoteShard // By shard code.
 	pinnedSnapshots sync.Map      // pinKey to reportedStatus.
-	todayCache      layout.Cache[cell.Day]
+	todayCache      memo.Cache[cell.Day]
 	chainVersions   atomic.Pointer[chainVersions]
 	// missingStores lists the stores that have lost their catalog entry. No query answers for them.
 	missingStores []chain.StoreCode
@@ -50,9 +53,11 @@ type remoteShard struct {
 func newRevisionState(catalog *chain.Catalog, previous *revisionState) *revisionState {
 	l := &revisionState{Catalog: catalog}
 	if previous != nil && hasSameContent(*previous.Catalog, *catalog) {
-		l.Layout, l.tracker, l.remoteShards = previous.Layout, previous.tracker, previous.remoteShards
+		l.Layout, l.planner = previous.Layout, previous.planner
+		l.tracker, l.remoteShards = previous.tracker, previous.remoteShards
 	} else {
 		l.Layout = layout.New(catalog)
+		l.planner = scan.NewPlanner(l.Layout)
 		l.tracker, l.remoteShards = coverage.NewTracker(l.Layout), make([]remoteShard, len(l.Shards))
 	}
 	for _, store := range catalog.Stores {
@@ -78,7 +83,8 @@ func hasSameContent(a, b chain.Catalog) bool {
 // getToday caches Catalog.GetToday, which reads every store's calendar.
 func (l *revisionState) getToday(now time.Time, visible VisibleStores) cell.Day {
 	now = now.Truncate(15 * time.Minute) // Every time zone's days end on a multiple of it.
-	return l.todayCache.GetValue(fmt.Appendf(nil, "%d %d", now.Unix(), visible.Key), func() (cell.Day, int) {
+	key := binary.AppendUvarint(binary.AppendVarint(make([]byte, 0, 2*binary.MaxVarintLen64), now.Unix()), visible.Key)
+	return l.todayCache.GetValue(key, func() (cell.Day, int) {
 		return l.Catalog.GetToday(now, visible.HasStore), 0
 	})
 }

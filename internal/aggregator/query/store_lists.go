@@ -29,7 +29,7 @@ func (r *batchRun) computeCoverage(now coverage.ChainTime) coverage.StoreLists {
 		scope.Selection = entry.stores
 		answers = append(answers, coverage.Answer{
 			Result: entry.result, Scope: scope, Postings: entry.postings, HasUnallocated: entry.hasUnallocated,
-			LeftOut: entry.leftOut, HasDetails: entry.output.CoverageDetails,
+			LeftOut: entry.leftOut, HasDetails: entry.query.Output.CoverageDetails,
 		})
 	}
 	return r.revision.tracker.ComputeCoverage(answers, r.listStatuses(), r.unavailable, now)
@@ -42,7 +42,7 @@ func (r *batchRun) addStoreLists(entry *batchEntry, now coverage.ChainTime) {
 	target.Behind, target.Withholding, target.PostedLate = lists.Behind, lists.Withholding, lists.PostedLate
 	target.Unavailable, target.Gaps = lists.Unavailable, r.revision.tracker.ExpandGaps(lists.Gaps)
 	target.Caveats = lists.Caveats
-	if entry.output.CoverageDetails {
+	if entry.query.Output.CoverageDetails {
 		target.BehindSince = lists.BehindSince
 		target.WithheldDays = r.revision.tracker.ListWithheldDays(r.listStatuses(), lists.Withholding)
 	}

@@ -3,14 +3,12 @@ package query
 import (
 	"encoding/binary"
 	"encoding/json"
-	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
-	"github.com/storesum/storesum/internal/encoding"
 )
 
 var tagInputPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -20,21 +18,11 @@ func (r *batchRun) computeTag(now coverage.ChainTime) uint64 {
 	pooled := tagInputPool.Get().(*[]byte)
 	defer tagInputPool.Put(pooled)
 	input := append((*pooled)[:0], r.revision.Catalog.ChainID...)
-	for index, query := range r.queries {
-		// The two long lists take less time without JSON, and a batch usually repeats its list of stores.
-		stores, columns := query.Filter.Store, query.Columns
-		isRepeated := index > 0 && len(stores) > 0 && slices.Equal(stores, r.queries[index-1].Filter.Store)
-		query.Filter.Store, query.Columns = stores[:min(1, len(stores))], nil
-		text, _ := json.Marshal(&query) // Query has only encodable fields.
-		input = append(input, text...)
-		if isRepeated {
-			stores = nil
-		}
-		for _, list := range [][]string{stores, columns} {
-			input = binary.AppendUvarint(input, uint64(len(list)))
-			for _, element := range list {
-				input = encoding.AppendBytes(input, element)
-			}
+	for index := range r.entries {
+		input = append(input, r.entries[index].digest[:]...)
+		if minVersions := r.queries[index].MinVersions; len(minVersions) > 0 { // An unknown id is an error of the query.
+			text, _ := json.Marshal(minVersions) // A map of strings to integers always encodes.
+			input = append(input, text...)
 		}
 	}
 	words := []uint64{r.revision.Catalog.Revision, uint64(now.Clock), uint64(now.Median)}

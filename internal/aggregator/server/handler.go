@@ -24,6 +24,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogapi"
 	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/memo"
 	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/web"
 )
@@ -71,6 +72,8 @@ type Config struct {
 type handler struct {
 	Config
 	metrics *queryMetrics
+	// decodedLists is the cache of decodeSharedList.
+	decodedLists memo.Cache[[]string]
 }
 
 type route struct {

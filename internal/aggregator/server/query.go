@@ -24,6 +24,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/memo"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -54,6 +55,7 @@ func (h *handler) admitRequests(serve func(*exchange) error) httpapi.HandlerFunc
 		defer reservation.Release()
 		return serve(&exchange{
 			writer: writer, request: request, budget: h.Budget, reservation: reservation, auditLog: h.Audit,
+			decodedLists: &h.decodedLists,
 		})
 	}
 }
@@ -108,9 +110,9 @@ func (l *queryList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return err
 }
 
-// shareRepeatedFilters returns an option for decoding body. It decodes a filter only once if consecutive queries have
-// the same text for it, as those of a page have. They then share its lists.
-func shareRepeatedFilters(body []byte) json.Options {
+// shareRepeatedText returns an option for decoding body that decodes each repeated part of a page once: the filters of
+// consecutive queries, and the long lists that lists has from earlier requests. Those are then shared, and immutable.
+func shareRepeatedText(body []byte, lists *memo.Cache[[]string]) json.Options {
 	type plainFilter model.Filter
 	var previousText []byte
 	var previous plainFilter
@@ -133,7 +135,33 @@ func shareRepeatedFilters(body []byte) json.Options {
 		*filter = model.Filter(previous)
 		return err
 	}
-	return json.WithUnmarshalers(json.UnmarshalFromFunc(decodeFilter))
+	decodeList := func(decoder *jsontext.Decoder, list *[]string) error {
+		return decodeSharedList(decoder, body, lists, list)
+	}
+	return json.WithUnmarshalers(
+		json.JoinUnmarshalers(json.UnmarshalFromFunc(decodeFilter), json.UnmarshalFromFunc(decodeList)))
+}
+
+// decodeSharedList sets list to the next value of decoder, which reads body. A page names about 200 columns, in a few
+// lists that all pages have in common.
+func decodeSharedList(decoder *jsontext.Decoder, body []byte, lists *memo.Cache[[]string], list *[]string) error {
+	const minSharedBytes, maxSharedBytes, stringBytes = 64, 16 << 10, 24
+	type plainList []string
+	start := int(decoder.InputOffset())
+	// The cache has only whole values, so a bracket inside a string makes a key that it lacks.
+	text := body[start:][:1+bytes.IndexByte(body[start:min(len(body), start+maxSharedBytes)], ']')]
+	if shared, found := lists.FindValue(text); found {
+		*list = shared
+		_, err := decoder.ReadValue()
+		return err
+	}
+	var decoded plainList // A repeated member must not overwrite a shared list.
+	err := json.UnmarshalDecode(decoder, &decoded)
+	*list = slices.Clip(decoded)
+	if err == nil && len(text) >= minSharedBytes && int(decoder.InputOffset()) == start+len(text) {
+		lists.AddValue(text, *list, len(text)+stringBytes*cap(decoded))
+	}
+	return err
 }
 
 func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
@@ -273,5 +301,5 @@ func (e *exchange) decodeBody(value any) error {
 	}
 	defer permit.Release()
 	e.decodeQueueTime = permit.QueueTime
-	return httpapi.DecodeJSONText(body, value, shareRepeatedFilters(body))
+	return httpapi.DecodeJSONText(body, value, shareRepeatedText(body, e.decodedLists))
 }

@@ -8,17 +8,24 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/memo"
 )
 
+var decodedLists memo.Cache[[]string]
+
 func decodeBatchRequest(body string) (request batchRequest, err error) {
-	err = httpapi.DecodeJSONText([]byte(body), &request, shareRepeatedFilters([]byte(body)))
+	err = httpapi.DecodeJSONText([]byte(body), &request, shareRepeatedText([]byte(body), &decodedLists))
 	return request, err
 }
 
-func TestRepeatedFiltersDecodeAsTheyDoAlone(t *testing.T) {
+func TestRepeatedFiltersAndListsDecodeAsTheyDoAlone(t *testing.T) {
+	long := `"` + strings.Repeat("a", 100) + `"`
 	members := []string{
 		`"filter":{"store":["a","b"]}`, `"filter" : {"store":["a","b"]}`, `"filter":{"store":["a","b"],"region":["r"]}`,
 		`"filter":{"store":["a"]}`, `"filter":{"store":[]}`, `"filter":{}`, `"filter":null`, `"limit":1`,
+		`"columns":[` + long + `]`, `"columns" : [` + long + `,"b"]`, `"columns":[` + long + `,"]"]`,
+		`"columns":[` + long + `,"]b"]`, `"columns":[` + long + `],"columns":["b"]`, `"columns":null,"group_by":[` + long + `]`,
+		`"filter":{"attribute":{"a":[` + long + `],"b":[]}}`,
 	}
 	for _, first := range members {
 		for _, second := range members {

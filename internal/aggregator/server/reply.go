@@ -21,6 +21,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/audit"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/memo"
 )
 
 const (
@@ -73,6 +74,7 @@ type exchange struct {
 	budget          *budget.Budget
 	reservation     *budget.Reservation
 	auditLog        *audit.Log
+	decodedLists    *memo.Cache[[]string]
 	decodeQueueTime time.Duration
 }
 

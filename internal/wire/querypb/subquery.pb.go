@@ -380,8 +380,9 @@ func (x *Top) GetLimit() uint32 {
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChainRevision uint64                 `protobuf:"varint,1,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
-	// Empty: the request asks only for the statuses of the shards, without a read barrier.
-	Specs  []*Spec  `protobuf:"bytes,2,rep,name=specs,proto3" json:"specs,omitempty"`
+	// Each is an encoded Spec, which is the key of its cached plan. Empty: the request asks only for the statuses of the
+	// shards, without a read barrier.
+	Specs  [][]byte `protobuf:"bytes,2,rep,name=specs,proto3" json:"specs,omitempty"`
 	Shards []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// Aligned with shards: the fingerprint of the status that the sender has, or 0.
 	KnownFingerprints []uint64 `protobuf:"fixed64,4,rep,packed,name=known_fingerprints,json=knownFingerprints,proto3" json:"known_fingerprints,omitempty"`
@@ -434,7 +435,7 @@ func (x *Request) GetChainRevision() uint64 {
 	return 0
 }
 
-func (x *Request) GetSpecs() []*Spec {
+func (x *Request) GetSpecs() [][]byte {
 	if x != nil {
 		return x.Specs
 	}
@@ -1084,10 +1085,10 @@ const file_subquery_proto_rawDesc = "" +
 	"\n" +
 	"descending\x18\x03 \x01(\bR\n" +
 	"descending\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xe2\x02\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xc9\x02\n" +
 	"\aRequest\x12%\n" +
-	"\x0echain_revision\x18\x01 \x01(\x04R\rchainRevision\x12-\n" +
-	"\x05specs\x18\x02 \x03(\v2\x17.storesum.query.v1.SpecR\x05specs\x12\x16\n" +
+	"\x0echain_revision\x18\x01 \x01(\x04R\rchainRevision\x12\x14\n" +
+	"\x05specs\x18\x02 \x03(\fR\x05specs\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12-\n" +
 	"\x12known_fingerprints\x18\x04 \x03(\x06R\x11knownFingerprints\x12\x1d\n" +
 	"\n" +
@@ -1170,18 +1171,17 @@ var file_subquery_proto_goTypes = []any{
 var file_subquery_proto_depIdxs = []int32{
 	2,  // 0: storesum.query.v1.Spec.top:type_name -> storesum.query.v1.Top
 	1,  // 1: storesum.query.v1.Spec.attribute_filters:type_name -> storesum.query.v1.AttributeFilter
-	0,  // 2: storesum.query.v1.Request.specs:type_name -> storesum.query.v1.Spec
-	7,  // 3: storesum.query.v1.Response.refusal:type_name -> storesum.query.v1.Refusal
-	5,  // 4: storesum.query.v1.Response.sums:type_name -> storesum.query.v1.Sums
-	7,  // 5: storesum.query.v1.Sums.refusal:type_name -> storesum.query.v1.Refusal
-	10, // 6: storesum.query.v1.Sums.table:type_name -> storesum.query.v1.Table
-	6,  // 7: storesum.query.v1.Sums.left_out:type_name -> storesum.query.v1.LeftOutStores
-	11, // 8: storesum.query.v1.Table.buckets:type_name -> storesum.query.v1.TimeBucket
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 2: storesum.query.v1.Response.refusal:type_name -> storesum.query.v1.Refusal
+	5,  // 3: storesum.query.v1.Response.sums:type_name -> storesum.query.v1.Sums
+	7,  // 4: storesum.query.v1.Sums.refusal:type_name -> storesum.query.v1.Refusal
+	10, // 5: storesum.query.v1.Sums.table:type_name -> storesum.query.v1.Table
+	6,  // 6: storesum.query.v1.Sums.left_out:type_name -> storesum.query.v1.LeftOutStores
+	11, // 7: storesum.query.v1.Table.buckets:type_name -> storesum.query.v1.TimeBucket
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_subquery_proto_init() }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/memo"
 )
 
 // Tracker derives statuses and coverage under one layout. It caches the last local status of each shard and the index
@@ -14,7 +15,7 @@ type Tracker struct {
 	localStatuses []localStatus // By shard code.
 	gapIndex      atomic.Pointer[gapIndex]
 	medians       atomic.Pointer[chainMedians]
-	gapGroups     layout.Cache[GapGroup]
+	gapGroups     memo.Cache[GapGroup]
 }
 
 type localStatus struct {

@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/memo"
 )
 
 // Layout holds everything that queries derive from one catalog, so that no query repeats work for each store.
@@ -36,10 +37,8 @@ type Layout struct {
 	// CategoryOrder lists the categories by id.
 	CategoryOrder []cell.Product
 	Columns       *sums.Columns
-	// ProductPlans belongs to package scan.
-	ProductPlans Cache[any]
 
-	regionSelections, customSelections Cache[*Selection]
+	sharedSelections, listSelections memo.Cache[*Selection]
 }
 
 // TimeRange is a half-open range of Unix times.

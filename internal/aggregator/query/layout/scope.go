@@ -25,27 +25,31 @@ func (l *Layout) NewScope(spec *querypb.Spec, offsets []cell.Day) Scope {
 	for _, offset := range offsets {
 		ranges = append(ranges, cell.DayRange{First: first - offset, Last: last - offset})
 	}
-	return Scope{l.getSelection(spec), first, last, ranges, spec.RefundsByReturnDate}
+	return Scope{l.GetSelection(NewSelectionKey(spec), spec), first, last, ranges, spec.RefundsByReturnDate}
 }
 
-// getSelection returns the selection of spec. Those of a list, a group or an attribute mostly serve the other queries
-// of one batch. They have a cache of their own, so that they do not evict those of the chain and its regions.
-func (l *Layout) getSelection(spec *querypb.Spec) *Selection {
+// SelectionKey is equal for specs with the same Selection.
+type SelectionKey []byte
+
+// NewSelectionKey returns the key of spec.
+func NewSelectionKey(spec *querypb.Spec) SelectionKey {
 	key, _ := proto.Marshal(&querypb.Spec{ // The strings are names from the catalog, which always encode.
 		Dimensions: spec.Dimensions & uint32(StoreDimensions|calendarDimensions), Regions: spec.Regions, Stores: spec.Stores,
 		StoreGroups: spec.StoreGroups, AttributeFilters: spec.AttributeFilters, GroupedAttributes: spec.GroupedAttributes,
 	})
-	cache := &l.regionSelections
-	if len(spec.Stores)+len(spec.StoreGroups)+len(spec.AttributeFilters) > 0 || len(spec.Regions) > 1 {
-		cache = &l.customSelections
+	return key
+}
+
+// GetSelection returns the selection of spec, whose key is given. Those of a list of stores mostly serve the other
+// queries of one batch. They have a cache of their own, so that they do not evict the large ones of the whole chain.
+func (l *Layout) GetSelection(key SelectionKey, spec *querypb.Spec) *Selection {
+	cache := &l.sharedSelections
+	if len(spec.Stores) > 0 {
+		cache = &l.listSelections
 	}
-	return cache.GetValue(key, func() (stores *Selection, byteCount int) {
-		const shardBytes, memberBytes = 640, 84
-		stores = l.buildSelection(l.listSelectedStores(spec), spec)
-		for _, shard := range stores.Shards {
-			byteCount += shardBytes + memberBytes*len(shard.Members) + 2*len(shard.positions)
-		}
-		return stores, byteCount + 8*len(stores.StoreSet)
+	return cache.GetValue(key, func() (*Selection, int) {
+		stores := l.buildSelection(l.listSelectedStores(spec), spec)
+		return stores, stores.estimateBytes()
 	})
 }
 

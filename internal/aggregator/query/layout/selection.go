@@ -178,6 +178,18 @@ func (l *Layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *S
 	return result
 }
 
+func (s *Selection) estimateBytes() int {
+	const shardBytes, memberBytes, classBytes = 256, 16, 48
+	byteCount := 8*cap(s.StoreSet) + 16*len(s.shardsByCode) + 4*(cap(s.GroupStores)+cap(s.GroupRanks))
+	for _, shard := range s.Shards {
+		byteCount += shardBytes + memberBytes*len(shard.Members) + classBytes*cap(shard.Classes) + 2*len(shard.positions)
+		if len(shard.Classes) < len(shard.Members) { // Otherwise getSingleStore has their bitmaps.
+			byteCount += 8 * len(shard.All) * len(shard.Classes)
+		}
+	}
+	return byteCount
+}
+
 // FindShard returns the selected stores of a shard, or nil if there are none.
 func (s *Selection) FindShard(code chain.ShardCode) *ShardSelection {
 	if int(code) >= len(s.shardsByCode) {

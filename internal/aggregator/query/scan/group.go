@@ -69,7 +69,7 @@ func (p *Plan) readsSameRows(other *Plan) bool {
 }
 
 func (g *Group) planReads() {
-	key := append(make([]byte, 0, 256), 0) // No key of a productPlan starts with 0.
+	key := make([]byte, 0, 256)
 	for _, p := range g.plans {
 		key = append(binary.AppendUvarint(key, uint64(len(p.productKey))), p.productKey...)
 		key = append(key, byte(p.inputMeasures))
@@ -90,10 +90,10 @@ func (g *Group) planReads() {
 			g.counted = p
 		}
 	}
-	g.columnPlan = g.plans[0].layout.ProductPlans.GetValue(key, g.buildColumnPlan).(*columnPlan)
+	g.columnPlan = g.plans[0].planner.columnPlans.GetValue(key, g.buildColumnPlan)
 }
 
-func (g *Group) buildColumnPlan() (_ any, byteCount int) {
+func (g *Group) buildColumnPlan() (_ *columnPlan, byteCount int) {
 	const columnBytes, transferBytes = 96, 16
 	columns := g.plans[0].layout.Columns
 	measures := make([]block.MeasureSet, columns.GetCount())

@@ -7,9 +7,6 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
-	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -41,27 +38,13 @@ func TestMemoryLimits(t *testing.T) {
 }
 
 func TestResultOverRowLimitIsRefused(t *testing.T) {
-	catalog, err := chainfile.Compile(&chainfile.File{
-		Aggregators: []chainfile.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
-		Regions:     []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}},
-		Categories: []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
-		Stores:     []chainfile.FileStore{{ID: "S0", Region: "north", TimeZone: "UTC"}},
-	}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	l := layout.New(catalog)
-	spec, output, err := ResolveQuery(l, &model.Query{
+	p, output := planQuery(t, newSingleStorePlanner(t), &model.Query{
 		From: "2027-01-01", To: "2027-01-01", GroupBy: []string{"category"}, Measures: []string{model.MeasureSalesCents},
-	}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	p := NewPlan(l, spec)
+	})
 	p.productGroups, p.recordSize, p.pairCountsOffset = make([]productGroup, MaxRows+1), MaxRows+1, MaxRows+1
 	table := NewTable(p, NewMemoryReservation(admitRequest(t, budget.New(4, nil))))
 	copy(table.getRecord(table.getBucket(timeKey{}), 0), slices.Repeat([]int64{1}, p.recordSize))
-	_, err = BuildResult(table, output)
+	_, err := BuildResult(table, output)
 	assertRefusal(t, err, refusal.TooManyRows, "2000001 rows")
 	output.limit = 10
 	result, err := BuildResult(table, output)

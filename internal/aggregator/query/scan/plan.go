@@ -15,8 +15,12 @@ import (
 // one spec and chain revision. It is immutable.
 type Plan struct {
 	layout.Scope
-	layout *layout.Layout
-	Spec   *querypb.Spec
+	planner *Planner
+	layout  *layout.Layout
+	Spec    *querypb.Spec
+	// EncodedSpec is the argument of Planner.GetPlan that gives this plan.
+	EncodedSpec  []byte
+	selectionKey layout.SelectionKey
 	// offsets has one element for each comparison.
 	offsets      []cell.Day
 	dimensions   layout.DimensionSet
@@ -58,11 +62,12 @@ type measureBinding struct {
 	position int
 }
 
-// NewPlan returns the plan of spec, which must come from ResolveQuery or satisfy IsValidSpec.
-func NewPlan(l *layout.Layout, spec *querypb.Spec) *Plan {
+// buildPlan returns the plan of a valid spec.
+func (planner *Planner) buildPlan(spec *querypb.Spec, encodedSpec []byte) *Plan {
 	offsets := listOffsets(spec)
 	p := &Plan{
-		Scope: l.NewScope(spec, offsets), layout: l, Spec: spec, offsets: offsets,
+		Scope: planner.layout.NewScope(spec, offsets), planner: planner, layout: planner.layout, Spec: spec, offsets: offsets,
+		EncodedSpec: encodedSpec, selectionKey: layout.NewSelectionKey(spec),
 		dimensions: layout.DimensionSet(spec.Dimensions), slots: block.AllSlots,
 	}
 	hours := block.SlotSet(spec.Hours) | block.SlotSet(spec.Hours)<<cell.HoursPerDay
@@ -71,7 +76,8 @@ func NewPlan(l *layout.Layout, spec *querypb.Spec) *Plan {
 	}
 	p.isHourly = spec.Hours != 0 || p.dimensions&layout.HourDimensions != 0
 	p.periodStarts = p.listPeriodStarts()
-	p.planProducts()
+	p.productKey = encodeSpec(p.buildProductSpec())
+	p.productPlan = p.getProductPlan()
 	p.planRecords()
 	return p
 }

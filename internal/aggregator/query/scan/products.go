@@ -3,8 +3,6 @@ package scan
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
@@ -70,23 +68,26 @@ type productPlanner struct {
 	hiddenGroupBuffer [][2]int32
 }
 
-// planProducts sets the productPlan of p, which queries with the same products share.
-func (p *Plan) planProducts() {
-	const groupBytes, targetBytes = 56, 16
-	spec := &querypb.Spec{
+// buildProductSpec returns the fields of the spec that its productPlan depends on.
+func (p *Plan) buildProductSpec() *querypb.Spec {
+	return &querypb.Spec{
 		Dimensions: p.Spec.Dimensions & uint32(layout.ProductDimensions), Measures: p.Spec.Measures,
 		Departments: p.Spec.Departments, Categories: p.Spec.Categories,
 		HasBounds: p.Spec.HasBounds, RefundsByReturnDate: p.Spec.RefundsByReturnDate,
 	}
-	key, _ := proto.Marshal(spec) // Integers always encode.
-	p.productPlan = p.layout.ProductPlans.GetValue(key, func() (any, int) {
-		// This plan has no field that the key lacks.
+}
+
+// getProductPlan returns the productPlan of p.productKey, which queries with the same products share.
+func (p *Plan) getProductPlan() productPlan {
+	const groupBytes, targetBytes = 56, 16
+	return p.planner.productPlans.GetValue(p.productKey, func() (productPlan, int) {
+		spec := p.buildProductSpec() // The shared plan has no field that the key lacks.
 		shared := &Plan{layout: p.layout, Spec: spec, dimensions: layout.DimensionSet(spec.Dimensions)}
-		shared.productKey = key
+		shared.productKey = p.productKey
 		shared.buildProductPlan()
 		return shared.productPlan,
 			groupBytes*cap(shared.productGroups) + targetBytes*cap(shared.targets) + 4*len(shared.categoryGroups)
-	}).(productPlan)
+	})
 }
 
 func (p *Plan) buildProductPlan() {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
@@ -28,13 +29,19 @@ func newInvalidError(format string, arguments ...any) error {
 	return refusal.New(refusal.Invalid, format, arguments...)
 }
 
-// ResolveQuery validates query and resolves its ids. Each error names the field and its value. It calls getToday only
-// if the answer depends on it.
-func ResolveQuery(
+func (p *Presentation) estimateBytes() (byteCount int) {
+	for _, name := range p.dimensionNames {
+		byteCount += 16 + len(name)
+	}
+	return byteCount + cap(p.columns)*int(unsafe.Sizeof(outputColumn{}))
+}
+
+// resolveQuery is Planner.ResolveQuery without a cache.
+func resolveQuery(
 	l *layout.Layout, query *model.Query, getToday func() cell.Day,
 ) (*querypb.Spec, *Presentation, error) {
 	spec := &querypb.Spec{AllowPartial: query.AllowPartial}
-	output := &Presentation{dimensionNames: query.GroupBy, CoverageDetails: query.CoverageDetails}
+	output := &Presentation{dimensionNames: slices.Clone(query.GroupBy), CoverageDetails: query.CoverageDetails}
 	err := cmp.Or(
 		resolveDates(l, query, getToday, spec),
 		resolveOffsets(query, spec),
@@ -251,8 +258,8 @@ func resolveMinVersions(l *layout.Layout, minVersions map[string]uint64, spec *q
 	return nil
 }
 
-// IsValidSpec reports whether a peer's spec is safe to plan.
-func IsValidSpec(l *layout.Layout, spec *querypb.Spec) bool {
+// isValidSpec reports whether a peer's spec is safe to plan.
+func isValidSpec(l *layout.Layout, spec *querypb.Spec) bool {
 	isBelow := func(codes []uint32, limit int) bool { return len(codes) == 0 || int(slices.Max(codes)) < limit }
 	isAscending := func(codes []uint32, limit int) bool {
 		return isBelow(codes, limit) && slices.IsSorted(codes) && len(slices.Compact(slices.Clone(codes))) == len(codes)

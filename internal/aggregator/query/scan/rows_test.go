@@ -11,36 +11,23 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // The table has several blocks of rows, nearly all of them tied, and its stores are not in the order of their ids.
 func TestPruningKeepsTheFirstRowsOfATie(t *testing.T) {
 	const storeCount = 3*maxBlockRows + 5
-	file := &chainfile.File{
-		Aggregators: []chainfile.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
-		Regions:     []chain.Named{{ID: "r0"}, {ID: "r1"}}, Departments: []chain.Named{{ID: "dairy"}},
-		Categories: []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
-	}
+	var stores []chainfile.FileStore
 	for index := range storeCount {
 		id, region := fmt.Sprintf("S%03d", index*37%storeCount), fmt.Sprint("r", index%2)
-		file.Stores = append(file.Stores, chainfile.FileStore{ID: id, Region: region, TimeZone: "UTC"})
+		stores = append(stores, chainfile.FileStore{ID: id, Region: region, TimeZone: "UTC"})
 	}
-	catalog, err := chainfile.Compile(file, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	l := layout.New(catalog)
+	l := layout.New(compileCatalog(t, stores...))
 	for expectedCount, groupBy := range map[int][]string{5: {"store"}, storeCount: {"region", "store"}} {
-		spec, output, err := ResolveQuery(l, &model.Query{
+		p, output := planQuery(t, NewPlanner(l), &model.Query{
 			From: "2027-01-01", To: "2027-01-01", GroupBy: groupBy, Measures: []string{"net_cents"},
 			OrderBy: "-net_cents", Limit: 4, Offset: 1,
-		}, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		p := NewPlan(l, spec)
+		})
 		table := NewTable(p, NewMemoryReservation(admitRequest(t, budget.New(4, nil))))
 		bucket := table.getBucket(timeKey{})
 		for group := range uint32(storeCount) {
