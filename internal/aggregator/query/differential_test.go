@@ -24,8 +24,8 @@ import (
 var answerDirectory = flag.String("answers", "",
 	"a directory in which TestAnswersEqualThoseOfAnotherBuild records the answers that it lacks, and compares the others")
 
-// TestAnswersEqualThoseOfAnotherBuild checks a change that must alter no answer, coverage included. Run it with the same
-// -answers and -seeds before and after the change. Without -answers, it requires that all nodes give the same answers.
+// TestAnswersEqualThoseOfAnotherBuild checks a change that must alter no answer, coverage included. Run it with the
+// same -answers and -seeds before and after the change. It also requires that two nodes give the same answers.
 func TestAnswersEqualThoseOfAnotherBuild(t *testing.T) {
 	t.Parallel()
 	count := *seedCount
@@ -116,7 +116,8 @@ func (g *generator) publishDoubts() {
 			reason := pick(g, wire.Gap_CLEARED, wire.Gap_CLEARED_SILENCE, wire.Gap_NO_TRANSACTIONS)
 			summary.Gaps = []*wire.Gap{{First: day, Last: day + pick[int32](g, 0, 8), Reason: reason}}
 		default:
-			kinds := append([]wire.Caveat_Kind{wire.Caveat_UNALLOCATED_REPLAY, wire.Caveat_UNVERIFIED}, wire.NegativePartKinds[:]...)
+			kinds := []wire.Caveat_Kind{wire.Caveat_UNALLOCATED_REPLAY, wire.Caveat_UNVERIFIED}
+			kinds = append(kinds, wire.NegativePartKinds[:]...)
 			caveat := &wire.Caveat{First: day, Last: day + pick[int32](g, 0, 5), Kind: pick(g, kinds...)}
 			if slices.Contains(wire.NegativePartKinds[:], caveat.Kind) {
 				caveat.Product, caveat.IsUnconditional = uint32(pick(g, 0, department.Rest)), g.IntN(2) == 0
@@ -129,7 +130,8 @@ func (g *generator) publishDoubts() {
 			summary.Caveats = []*wire.Caveat{caveat}
 		}
 		category, cents := g.index.Categories[fmt.Sprint("c", code%6)], 1+g.Int64N(900)
-		in := cell.Key{Day: g.catalog.GetWeekStart(g.pickDay()), Slot: cell.NoSlot, View: cell.ViewWeeklyIn, Product: category}
+		weekStart := g.catalog.GetWeekStart(g.pickDay())
+		in := cell.Key{Day: weekStart, Slot: cell.NoSlot, View: cell.ViewWeeklyIn, Product: category}
 		out := in
 		out.View, out.Product = cell.ViewWeeklyOut, g.catalog.Departments[g.catalog.Products[category].Department].Rest
 		g.publish(chain.StoreCode(code), summary, map[cell.Key]cell.Values{in: {cents, 2, 10, 10}, out: {-cents, -2, 0, 10}})
@@ -191,7 +193,8 @@ func (g *generator) describeBatch(nodeIndex int, queries []model.Query) string {
 	if err != nil {
 		return formatJSON(queries) + "\t" + err.Error()
 	}
-	text := formatJSON(queries) + "\t" + formatJSON(batch.Stores, batch.Versions, batch.StoreLists, batch.ListWithheldDays())
+	text := formatJSON(queries) + "\t"
+	text += formatJSON(batch.Stores, batch.Versions, batch.StoreLists, batch.ListWithheldDays())
 	for index, result := range batch.Results {
 		text += describeResult(result, batch.Errors[index])
 	}

@@ -24,7 +24,8 @@ func TestRepeatedFiltersAndListsDecodeAsTheyDoAlone(t *testing.T) {
 		`"filter":{"store":["a","b"]}`, `"filter" : {"store":["a","b"]}`, `"filter":{"store":["a","b"],"region":["r"]}`,
 		`"filter":{"store":["a"]}`, `"filter":{"store":[]}`, `"filter":{}`, `"filter":null`, `"limit":1`,
 		`"columns":[` + long + `]`, `"columns" : [` + long + `,"b"]`, `"columns":[` + long + `,"]"]`,
-		`"columns":[` + long + `,"]b"]`, `"columns":[` + long + `],"columns":["b"]`, `"columns":null,"group_by":[` + long + `]`,
+		`"columns":[` + long + `,"]b"]`, `"columns":[` + long + `],"columns":["b"]`,
+		`"columns":null,"group_by":[` + long + `]`,
 		`"filter":{"attribute":{"a":[` + long + `],"b":[]}}`,
 	}
 	for _, first := range members {
