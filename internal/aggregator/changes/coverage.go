@@ -81,7 +81,9 @@ func (r *shardReader) computeFlags(code chain.StoreCode, scope *layout.Scope) (f
 	var result model.Result
 	answers := []coverage.Answer{{Result: &result, Scope: *scope}}
 	err = answers[0].Postings.AddShard(scope, scope.Selection.Shards[0], r.statuses[r.Shard], r.snapshot)
-	lists := r.tracker.ComputeCoverage(answers, r.statuses, nil, r.Time)
+	view := r.tracker.NewView(r.statuses, nil)
+	defer view.Release()
+	lists := view.ComputeCoverage(answers, r.Time)
 	setFlag := func(flag dayFlags, isSet bool) {
 		if isSet {
 			flags |= flag
@@ -99,7 +101,7 @@ func (r *shardReader) computeFlags(code chain.StoreCode, scope *layout.Scope) (f
 		flags |= flagBeforeRecording << wire.Gap_Reason_value[strings.ToUpper(gap.Reason)]
 	}
 	// A conditional caveat concerns only the rows that a folded cell makes inexact anyway.
-	for _, caveat := range r.tracker.NewView(r.statuses, nil).ListProductCaveats(scope) {
+	for _, caveat := range view.ListProductCaveats(scope) {
 		switch caveat.Kind {
 		case wire.Caveat_OUTDATED_CATALOG:
 			flags |= flagInexactCategories

@@ -60,6 +60,8 @@ type batchRun struct {
 	// statuses, which is indexed by shard, and unavailable describe the snapshots that the answer comes from.
 	statuses    []reportedStatus
 	unavailable model.StoreSet
+	// view qualifies the answer. setSnapshots sets it.
+	view *coverage.View
 }
 
 // batchEntry is one query of a batch. Its other fields are invalid once err is set.
@@ -284,6 +286,15 @@ func (r *batchRun) confirmRevision(ctx context.Context) error {
 
 func (r *batchRun) setSnapshots(gathered *shardResult) {
 	r.statuses, r.unavailable = r.revision.indexStatuses(gathered.statuses), gathered.unavailable
+	r.releaseView()
+	r.view = r.revision.newView(r.statuses, r.unavailable)
+}
+
+func (r *batchRun) releaseView() {
+	if r.view != nil {
+		r.view.Release()
+		r.view = nil
+	}
 }
 
 // buildResults turns sums, which are aligned with entries, into rows. Each result replaces its table in the budget.
@@ -293,13 +304,12 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 		class = budget.Bulk
 	}
 	err := r.runWithPermit(ctx, class, func() {
-		view := r.revision.newView(r.statuses, r.unavailable)
 		for index, entry := range entries {
 			t := sums[index].table
 			if t == nil {
 				t = scan.NewTable(entry.plan, entry.memory)
 			}
-			t.SetDoubts(view)
+			t.SetDoubts(r.view)
 			entry.postings, entry.leftOut, entry.err = sums[index].postings, sums[index].leftOut, sums[index].err
 			if entry.err == nil {
 				entry.result, entry.err = scan.BuildResult(t, entry.query.Output)

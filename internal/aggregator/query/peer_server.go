@@ -132,6 +132,7 @@ func (x *execution) buildResponse(request *querypb.Request, result *shardResult)
 		}
 	}
 	view := x.revision.newView(x.revision.indexStatuses(result.statuses), result.unavailable)
+	defer view.Release()
 	for index, sums := range result.sums {
 		message := &querypb.Sums{PostedLateStores: sums.postings.Stores, IsPostedAcross: sums.postings.IsAcrossRangeEnd}
 		message.LeftOut = encodeLeftOutStores(sums.leftOut[:len(x.jobs[index].plan.Ranges)-1])

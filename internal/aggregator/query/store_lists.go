@@ -32,7 +32,7 @@ func (r *batchRun) computeCoverage(now coverage.ChainTime) coverage.StoreLists {
 			LeftOut: entry.leftOut, HasDetails: entry.query.Output.CoverageDetails,
 		})
 	}
-	return r.revision.tracker.ComputeCoverage(answers, r.listStatuses(), r.unavailable, now)
+	return r.view.ComputeCoverage(answers, now)
 }
 
 // addStoreLists gives the only entry of a batch its versions and its whole coverage.

@@ -20,37 +20,26 @@ const (
 	maxDetailedUnverifiedRanges = 32_768
 )
 
-// caveatIndex divides the caveats of a gapList by kind.
-type caveatIndex struct {
-	unverified, unallocatedReplay timeline
-	// productCaveats holds the other entries.
-	productCaveats []int32
-}
+func getCaveatKind(entry []int32) wire.Caveat_Kind { return wire.Caveat_Kind(entry[caveatWidth-1]) }
 
-var emptyCaveatIndex caveatIndex
-
-func (g *gapList) getCaveatIndex() *caveatIndex {
-	if g.indexCaveats == nil {
-		return &emptyCaveatIndex
-	}
-	return g.indexCaveats()
-}
-
-func newCaveatIndex(caveats []int32) *caveatIndex {
-	var unverified, replayed []storeRange
-	var others []int32
+// selectProductCaveats returns the entries of caveats that are no layout.DayFlag.
+func selectProductCaveats(caveats []int32) (entries []int32) {
 	for entry := range slices.Chunk(caveats, caveatWidth) {
-		days := storeRange{storeIndex: entry[0], first: cell.Day(entry[1]), last: cell.Day(entry[2])}
-		switch kind := wire.Caveat_Kind(entry[7]); {
-		case kind.IsUnverified():
-			unverified = append(unverified, days)
-		case kind == wire.Caveat_UNALLOCATED_REPLAY:
-			replayed = append(replayed, days)
-		default:
-			others = append(others, entry...)
+		if kind := getCaveatKind(entry); !kind.IsUnverified() && kind != wire.Caveat_UNALLOCATED_REPLAY {
+			entries = append(entries, entry...)
 		}
 	}
-	return &caveatIndex{newTimeline(unverified), newTimeline(replayed), others}
+	return entries
+}
+
+// findStoreEntries returns the entries of the store indexes from start to end, exclusive. An entry has width elements,
+// and they ascend by the first, which is the store index.
+func findStoreEntries(entries []int32, width, start, end int) []int32 {
+	findOffset := func(storeIndex int) int {
+		isReached := func(entry int) bool { return int(entries[entry*width]) >= storeIndex }
+		return width * sort.Search(len(entries)/width, isReached)
+	}
+	return entries[findOffset(start):findOffset(end)]
 }
 
 // listCaveats returns querypb.GapList.Caveats for summaries, which are aligned with codes. Most releases change
@@ -101,16 +90,16 @@ func appendCaveats(entries []int32, storeIndex int32, caveats ...*wire.Caveat) [
 func (v *View) ListProductCaveats(scope *layout.Scope) (caveats []layout.Caveat) {
 	caveats = v.listUnreportedCaveats(scope)
 	for _, stores := range scope.Selection.Shards {
-		if !v.hasCaveats || v.statuses[stores.Code] == nil {
+		if v.statuses[stores.Code] == nil {
 			continue
 		}
-		for entry := range slices.Chunk(v.statuses[stores.Code].gaps.getCaveatIndex().productCaveats, caveatWidth) {
-			days, member := cell.DayRange{First: cell.Day(entry[1]), Last: cell.Day(entry[2])}, stores.FindMember(entry[0])
+		for entry := range slices.Chunk(v.statuses[stores.Code].gaps.productCaveats, caveatWidth) {
+			days, member := getEntryDays(entry), stores.FindMember(entry[0])
 			if member != nil && slices.ContainsFunc(scope.Ranges, days.Overlaps) &&
 				!v.unavailable.Contains(v.layout.Shards[stores.Code].Stores[entry[0]]) {
 				caveats = append(caveats, layout.Caveat{
 					Group: member.Group, Days: days,
-					Product: cell.Product(entry[3]), IsUnconditional: entry[4] != 0, Kind: wire.Caveat_Kind(entry[7]),
+					Product: cell.Product(entry[3]), IsUnconditional: entry[4] != 0, Kind: getCaveatKind(entry),
 					CompleteMembers: uint64(uint32(entry[5])) | uint64(entry[6])<<32,
 				})
 			}
@@ -136,39 +125,55 @@ func (v *View) listUnreportedCaveats(scope *layout.Scope) (caveats []layout.Cave
 	return caveats
 }
 
-// addFlaggedStores adds to list the stores of scope that have flag in any of its ranges, and reports whether one has.
-func (v *View) addFlaggedStores(list *model.StoreSet, scope *layout.Scope, flag layout.DayFlag) (found bool) {
-	for _, stores := range scope.Selection.Shards {
-		flagged := v.findFlaggedStores(stores, flag, scope.Ranges)
-		v.layout.Shards[stores.Code].AddCodes(list, flagged)
-		found = found || flagged != nil
-	}
-	return found
-}
-
 // listUnverifiedDays returns model.Caveats.UnverifiedDays for the unverified stores of answers.
 func (v *View) listUnverifiedDays(answers []Answer, unverified model.StoreSet) (entries []model.StoreDays) {
 	limit := maxUnverifiedRanges
 	if slices.ContainsFunc(answers, func(a Answer) bool { return a.HasDetails }) {
 		limit = maxDetailedUnverifiedRanges
 	}
-	var ranges []cell.DayRange
+	var parts []cell.DayRange
 	for code := range unverified.IterateCodes() {
 		if len(entries) >= limit {
 			break
 		}
-		ranges = ranges[:0]
-		for index := range answers {
-			if scope := &answers[index].Scope; scope.Selection.StoreSet.Contains(code) {
-				ranges = append(ranges, scope.Ranges...)
-			}
-		}
-		slices.SortFunc(ranges, func(a, b cell.DayRange) int { return cmp.Compare(a.First, b.First) })
-		store, id := &v.layout.StoreLayouts[code], v.layout.Catalog.Stores[code].ID
-		index := v.statuses[store.Shard].gaps.getCaveatIndex()
-		for _, days := range index.unverified.listDays(int(store.IndexInShard), slices.Compact(ranges)) {
+		parts = v.appendUnverifiedParts(parts[:0], code, answers)
+		for _, days := range mergeRanges(parts) {
+			id := v.layout.Catalog.Stores[code].ID
 			entries = append(entries, model.StoreDays{Store: id, From: days.First.String(), To: days.Last.String()})
 		}
 	}
 	return entries
+}
+
+// appendUnverifiedParts appends the unverified days of a store in each range of the answers that select it.
+func (v *View) appendUnverifiedParts(parts []cell.DayRange, code chain.StoreCode, answers []Answer) []cell.DayRange {
+	store := &v.layout.StoreLayouts[code]
+	storeIndex := int(store.IndexInShard)
+	caveats := findStoreEntries(v.statuses[store.Shard].gaps.caveats, caveatWidth, storeIndex, storeIndex+1)
+	for entry := range slices.Chunk(caveats, caveatWidth) {
+		days := getEntryDays(entry)
+		for index := 0; index < len(answers) && getCaveatKind(entry).IsUnverified(); index++ {
+			scope := &answers[index].Scope
+			for _, read := range scope.Ranges {
+				if days.Overlaps(read) && scope.Selection.StoreSet.Contains(code) {
+					parts = append(parts, cell.DayRange{First: max(days.First, read.First), Last: min(days.Last, read.Last)})
+				}
+			}
+		}
+	}
+	return parts
+}
+
+// mergeRanges returns the maximal ranges of the days of ranges, ascending. It overwrites ranges.
+func mergeRanges(ranges []cell.DayRange) []cell.DayRange {
+	slices.SortFunc(ranges, func(a, b cell.DayRange) int { return cmp.Compare(a.First, b.First) })
+	merged := ranges[:0]
+	for _, days := range ranges {
+		if last := len(merged) - 1; last >= 0 && days.First <= merged[last].Last+1 {
+			merged[last].Last = max(merged[last].Last, days.Last)
+		} else {
+			merged = append(merged, days)
+		}
+	}
+	return merged
 }

@@ -3,14 +3,14 @@ package coverage
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
-	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/aggregator/query/storeset"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 )
 
 // never is a Unix time after every other.
@@ -37,215 +37,227 @@ type Answer struct {
 }
 
 // ComputeCoverage sets the status and the scalar coverage of each result, and returns the union of their store lists.
-// statuses is indexed by shard, and has a status for each selected store that is not in unavailable.
-func (t *Tracker) ComputeCoverage(
-	answers []Answer, statuses []*Status, unavailable model.StoreSet, now ChainTime,
-) StoreLists {
-	lists, view := StoreLists{Unavailable: unavailable}, t.NewView(statuses, unavailable)
-	gaps := gapCollector{
-		index: t.getGapIndex(statuses), first: cell.MaxDay, beforeRecording: map[gapKey]shardSets{},
-	}
-	for _, a := range answers {
-		gaps.first = min(gaps.first, a.Scope.First)
+// Those stay valid after Release.
+func (v *View) ComputeCoverage(answers []Answer, now ChainTime) StoreLists {
+	lists, gaps := StoreLists{Unavailable: v.unavailable}, gapCollector{View: v, first: cell.MaxDay}
+	for index := range answers {
+		gaps.first = min(gaps.first, answers[index].Scope.First)
 	}
 	hasInexactDay := make([]bool, len(answers))
-	behind, withholding := make(shardSets, len(statuses)), make(shardSets, len(statuses))
-	overdue := make(shardSets, len(statuses))
 	for index := range answers {
 		a, result := &answers[index], answers[index].Result
-		sameIndex := slices.IndexFunc(answers[:index], func(other Answer) bool { return a.Scope.HasSameScope(&other.Scope) })
-		if sameIndex >= 0 {
-			result.Status, result.Coverage = answers[sameIndex].Result.Status, answers[sameIndex].Result.Coverage
+		sameIndex := 0
+		for !a.Scope.HasSameScope(&answers[sameIndex].Scope) {
+			sameIndex++
+		}
+		if same := answers[sameIndex].Result; sameIndex < index {
+			result.Status, result.Coverage, result.From, result.To = same.Status, same.Coverage, same.From, same.To
 			hasInexactDay[index] = hasInexactDay[sameIndex]
 		} else {
-			builder := coverageBuilder{
-				layout: t.layout, statuses: statuses, unavailable: unavailable, scope: &a.Scope, now: now,
-				gaps: &gaps, behind: behind, withholding: withholding, overdue: overdue,
-			}
+			builder := coverageBuilder{View: v, scope: &a.Scope, now: now, lists: &lists, gaps: &gaps}
 			result.Status, result.Coverage = builder.coverScope()
-			isUnverified := view.addFlaggedStores(&lists.Unverified, &a.Scope, layout.FlagUnverified)
-			view.addFlaggedStores(&lists.UnallocatedReplay, &a.Scope, layout.FlagUnallocatedReplay)
-			hasInexactDay[index] = builder.hasClearedGap || isUnverified
+			result.From, result.To, hasInexactDay[index] = a.Scope.First.String(), a.Scope.Last.String(), builder.hasInexactDay
 		}
 		lists.PostedLate.AddAll(a.Postings.Stores)
 		for comparison, stores := range a.LeftOut {
 			lists.LeftOut[comparison].AddAll(stores)
 		}
-		result.From, result.To = a.Scope.First.String(), a.Scope.Last.String()
 		result.IsExact = result.Status == model.StatusComplete && !hasInexactDay[index] &&
 			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated
 	}
-	lists.Behind, lists.Withholding = behind.toStoreSet(t.layout), withholding.toStoreSet(t.layout)
-	lists.Overdue = overdue.toStoreSet(t.layout)
-	lists.UnverifiedDays = view.listUnverifiedDays(answers, lists.Unverified)
-	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups(t)
-	for code := range lists.Behind.IterateCodes() {
-		store := &t.layout.StoreLayouts[code]
-		released := statuses[store.Shard].ReleasedThrough[store.IndexInShard]
-		lists.BehindSince = append(lists.BehindSince, now.getPlausibleRelease(released))
-	}
+	lists.UnverifiedDays = v.listUnverifiedDays(answers, lists.Unverified)
+	lists.BehindSince, lists.Gaps = v.listBehindSince(lists.Behind, now), gaps.listGroups()
 	return lists
 }
 
-// coverageBuilder finds what one selection of stores lacks in one range.
-type coverageBuilder struct {
-	layout      *layout.Layout
-	statuses    []*Status
-	unavailable model.StoreSet
-	scope       *layout.Scope
-	now         ChainTime
-	gaps        *gapCollector
+// listBehindSince returns model.Coverage.BehindSince. It reads cohorts, since a store's status costs two cache misses.
+func (v *View) listBehindSince(behind model.StoreSet, now ChainTime) []int64 {
+	// earlierCounts holds, by word, the number of stores in the words before it.
+	earlierCounts, count := v.arena.Allocate(len(behind)), 0
+	for _, word := range behind {
+		earlierCounts, count = append(earlierCounts, uint64(count)), count+bits.OnesCount64(word)
+	}
+	times, mask := make([]int64, count), storeset.NewMask(behind)
+	for index := 0; index < len(v.getIndex().progress) && count > 0; index++ {
+		c := &v.index.progress[index]
+		v.codes = c.stores.AppendCodes(v.codes[:0], mask)
+		released := now.getPlausibleRelease(c.key.released)
+		for _, code := range v.codes {
+			times[int(earlierCounts[code/64])+bits.OnesCount64(behind[code/64]&(1<<(code%64)-1))] = released
+		}
+	}
+	return times
+}
 
-	behind, withholding, overdue shardSets
-	// zones is indexed by Calendar.Index.
-	zones []zoneTimes
-	// lastRangeEnd and lastOverdueEnd are the latest over zones.
-	lastRangeEnd, lastOverdueEnd int64
+// coverageBuilder finds what the available stores of one scope lack.
+type coverageBuilder struct {
+	*View
+	scope     *layout.Scope
+	available storeset.Mask
+	now       ChainTime
+	lists     *StoreLists
+	gaps      *gapCollector
 
 	// hasListedStore is set if a store is behind, withholding, in a gap that is not cleared, or unavailable.
-	hasListedStore, hasClearedGap bool
+	hasListedStore bool
+	// hasInexactDay is set if a store has a cleared gap or an unverified day.
+	hasInexactDay bool
 	// hasCurrentStore is set if a store is not behind, and firstUnreleased is the earliest time that one of them lacks.
-	hasCurrentStore    bool
-	firstUnreleased    int64
-	firstRecordedDay   cell.Day
-	pendingReturnCount int
-	// unrecordedDays is indexed by StoreSchedule.Class, and holds the last result of findUnrecordedDays.
-	unrecordedDays []unrecordedDays
+	hasCurrentStore bool
+	firstUnreleased int64
 }
 
 // zoneTimes holds the Unix times that coverage needs from one calendar.
 type zoneTimes struct {
-	ranges []layout.TimeRange // Aligned with Scope.Ranges.
+	// ranges is aligned with Scope.Ranges. It is empty unless a selected store has the calendar.
+	ranges []layout.TimeRange
 	// overdueEnd is the end of the last hour whose release is overdue.
 	overdueEnd int64
 }
 
 func (b *coverageBuilder) coverScope() (status string, coverage model.Coverage) {
-	b.computeZones(b.scope.Selection.Calendars)
-	b.firstUnreleased, b.firstRecordedDay = never, noRecordedDay
-	whole := b.newGapScope()
-	for _, days := range b.scope.Ranges {
-		rangeScope := new(*whole)
-		rangeScope.first, rangeScope.last = days.First, days.Last
-		b.gaps.scopes = append(b.gaps.scopes, rangeScope)
-		b.hasListedStore = b.hasListedStore || b.gaps.index.hasGap(rangeScope, false)
-		b.hasClearedGap = b.hasClearedGap || b.gaps.index.hasGap(rangeScope, true)
+	doubts := b.getScopeDoubts(b.scope)
+	b.available, b.hasListedStore, b.firstUnreleased = doubts.available, len(doubts.absent) > 0, never
+	b.computeZones()
+	for _, c := range b.getIndex().progress {
+		b.addProgress(c)
 	}
-	for _, stores := range b.scope.Selection.Shards {
-		available := b.layout.RemoveStores(stores, b.unavailable)
-		b.hasListedStore = b.hasListedStore || len(available.Members) < len(stores.Members)
-		if len(available.Members) > 0 {
-			status := b.statuses[stores.Code]
-			b.addBehindStores(available, status)
-			b.addOverdueStores(available, status)
-			b.addWithholdingStores(available, status)
-			b.addGapsBeforeRecording(available, status)
-		}
+	b.addWithholdingStores()
+	b.addCaveats()
+	b.addReportedGaps(doubts)
+	firstRecordedDay := b.addGapsBeforeRecording()
+	if b.scope.First < firstRecordedDay && firstRecordedDay < noRecordedDay {
+		coverage.NoDataBefore = firstRecordedDay.String()
 	}
 	// Zones close their hours at different times, so the median stands unless a current store lacks a whole hour before
 	// it, or every current store is past it.
-	through := b.now.Median
+	through, rangeEnd := b.now.Median, b.findRangeEnd()
 	if b.hasCurrentStore && (b.firstUnreleased > through || b.firstUnreleased <= through-cell.SecondsPerHour) {
 		through = min(b.firstUnreleased, b.now.GetLatest())
 	}
-	rangeEnd := b.findRangeEnd()
-	coverage = model.Coverage{
-		Through:                 time.Unix(min(through, rangeEnd), 0).UTC(),
-		HasEnded:                b.firstUnreleased == never && rangeEnd <= b.now.GetLatest(),
-		PendingReturnStoreCount: b.pendingReturnCount,
-	}
-	if b.scope.First < b.firstRecordedDay && b.firstRecordedDay < noRecordedDay {
-		coverage.NoDataBefore = b.firstRecordedDay.String()
-	}
+	coverage.Through = time.Unix(min(through, rangeEnd), 0).UTC()
+	coverage.HasEnded = b.firstUnreleased == never && rangeEnd <= b.now.GetLatest()
+	coverage.PendingReturnStoreCount = b.findReturns(pendingReturns).CountIn(b.available)
 	if b.hasListedStore || !coverage.HasEnded {
 		return model.StatusPartial, coverage
 	}
 	return model.StatusComplete, coverage
 }
 
-func (b *coverageBuilder) computeZones(calendars []*layout.Calendar) {
-	if len(calendars) == 0 {
-		b.lastRangeEnd = (b.scope.Last + 1).Time().Unix()
+// computeZones sets View.zones, which is indexed by Calendar.Index.
+func (b *coverageBuilder) computeZones() {
+	for index := range b.zones {
+		b.zones[index].ranges = b.zones[index].ranges[:0]
 	}
-	for _, c := range calendars {
+	for _, c := range b.scope.Selection.Calendars {
 		b.zones = append(b.zones, make([]zoneTimes, max(0, c.Index+1-len(b.zones)))...)
 		overdueEnd, _ := c.Rules.GetSlotBounds(c.Rules.GetSlot(time.Unix(b.now.getDeadline(), 0)))
-		ranges := make([]layout.TimeRange, len(b.scope.Ranges))
-		for index, days := range b.scope.Ranges {
-			ranges[index] = layout.TimeRange{Start: c.ComputeDayEnd(days.First - 1), End: c.ComputeDayEnd(days.Last)}
+		zone := &b.zones[c.Index]
+		zone.overdueEnd = overdueEnd.Unix()
+		for _, days := range b.scope.Ranges {
+			zone.ranges = append(zone.ranges, layout.TimeRange{Start: c.GetDayEnd(days.First - 1), End: c.GetDayEnd(days.Last)})
 		}
-		b.zones[c.Index] = zoneTimes{ranges, overdueEnd.Unix()}
-		b.lastRangeEnd, b.lastOverdueEnd = max(b.lastRangeEnd, ranges[0].End), max(b.lastOverdueEnd, overdueEnd.Unix())
 	}
 }
 
-// findRangeEnd is lastRangeEnd without the zones in which no selected store can trade on the range's last day, unless
-// that leaves none. findProgress still awaits the earlier days of their stores.
+// findRangeEnd returns the latest end of the range in any zone. It omits the zones in which no selected store can trade
+// on the range's last day, unless that leaves none. findFirstUnreleased still awaits the earlier days of their stores.
 func (b *coverageBuilder) findRangeEnd() int64 {
-	selection, end := b.scope.Selection, int64(0)
+	selection := b.scope.Selection
+	if len(selection.Calendars) == 0 {
+		return (b.scope.Last + 1).Time().Unix()
+	}
+	var lastEnd, lastTradingEnd int64
 	for index, c := range selection.Calendars {
+		end := b.zones[c.Index].ranges[0].End
+		lastEnd = max(lastEnd, end)
 		if selection.TradingDays[index].Contains(b.scope.Last) {
-			end = max(end, b.zones[c.Index].ranges[0].End)
+			lastTradingEnd = max(lastTradingEnd, end)
 		}
 	}
-	return cmp.Or(end, b.lastRangeEnd)
+	return cmp.Or(lastTradingEnd, lastEnd)
 }
 
-func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status *Status) {
-	shard := &b.layout.Shards[stores.Code]
-	for _, c := range status.getCohorts().released {
-		released := b.now.getPlausibleRelease(c.value)
-		// Most cohorts are current in every zone and cannot lower firstUnreleased.
-		if released >= min(b.lastRangeEnd, max(b.lastOverdueEnd, b.firstUnreleased)) {
-			b.hasCurrentStore = b.hasCurrentStore || hasCommonStore(c.stores, stores.All)
-			continue
+// addProgress lists the stores of c that are behind or overdue.
+func (b *coverageBuilder) addProgress(c cohort[progress]) {
+	if index := c.key.calendar.Index; index >= len(b.zones) || len(b.zones[index].ranges) == 0 {
+		return
+	}
+	if released := b.now.getPlausibleRelease(c.key.released); released != c.key.released {
+		// The key may omit the opening times, which matter at this earlier release.
+		for _, code := range c.stores.AppendCodes(nil, b.available) {
+			key := progress{released, c.key.calendar, b.layout.StoreLayouts[code].OpenedAt, c.key.closedAt}
+			b.addProgress(cohort[progress]{key, storeset.Sparse{}.Append(code)})
 		}
-		for index, part := range shard.IterateSchedules(c.stores, stores.All) {
-			if unreleased, isBehind := b.findProgress(shard.Stores[index], released); isBehind {
-				b.hasListedStore = b.behind.addStores(stores, part)
-			} else {
-				b.hasCurrentStore, b.firstUnreleased = true, min(b.firstUnreleased, unreleased)
-			}
-		}
+		return
+	}
+	zone := &b.zones[c.key.calendar.Index]
+	unreleased := c.key.findFirstUnreleased(zone)
+	if unreleased < zone.overdueEnd {
+		b.hasListedStore = c.stores.AddTo(&b.lists.Behind, b.available) || b.hasListedStore
+		return
+	}
+	if (!b.hasCurrentStore || unreleased < b.firstUnreleased) && c.stores.Overlaps(b.available) {
+		b.hasCurrentStore, b.firstUnreleased = true, min(b.firstUnreleased, unreleased)
+	}
+	if c.key.isOverdue(zone, getRevisableSeconds(b.layout)) {
+		c.stores.AddTo(&b.lists.Overdue, b.available)
 	}
 }
 
-// findProgress returns the first time of a range that the store lacks, or never. It expects a release of every hour
-// from the store's opened to its closed date. A closure explains why an hour has no sales, but only its release shows
-// that it has none.
-func (b *coverageBuilder) findProgress(code chain.StoreCode, released int64) (unreleased int64, isBehind bool) {
-	store := &b.layout.StoreLayouts[code]
-	zone, unreleased := &b.zones[store.Calendar.Index], int64(never)
+// findFirstUnreleased returns the first time of a range that the stores lack, or never. It expects a release of every
+// hour from a store's opened to its closed date. A closure explains why an hour has no sales, but only its release
+// shows that it has none.
+func (p *progress) findFirstUnreleased(zone *zoneTimes) int64 {
+	unreleased := int64(never)
 	for _, times := range zone.ranges {
-		if start := max(released, times.Start, store.OpenedAt); start < min(times.End, store.ClosedAt) {
+		if start := max(p.released, times.Start, p.openedAt); start < min(times.End, p.closedAt) {
 			unreleased = min(unreleased, start)
 		}
 	}
-	return unreleased, unreleased < zone.overdueEnd
+	return unreleased
 }
 
-// isRemovedAndEmpty reports whether the store was removed without a record of sales, as after a mistyped id.
-func isRemovedAndEmpty(l *layout.Layout, code chain.StoreCode, firstRecordedDay cell.Day) bool {
-	stores := l.Catalog.Stores
-	return firstRecordedDay == noRecordedDay && stores[code].Removed && !stores[code].HasHistory
+// isOverdue reports whether stores that are not behind belong to model.Caveats.Overdue.
+func (p *progress) isOverdue(zone *zoneTimes, revisableSeconds int64) bool {
+	isRevisable := func(times layout.TimeRange) bool {
+		return max(times.Start, p.openedAt, p.released-revisableSeconds) < min(times.End, p.released)
+	}
+	return p.released < min(zone.overdueEnd, p.closedAt) && slices.ContainsFunc(zone.ranges, isRevisable)
 }
 
-func (b *coverageBuilder) addWithholdingStores(stores *layout.ShardSelection, status *Status) {
-	for _, c := range status.getCohorts().withholding {
-		if slices.ContainsFunc(b.scope.Ranges, c.value.Overlaps) {
-			b.hasListedStore = b.withholding.addStores(stores, c.stores) || b.hasListedStore
+// getRevisableSeconds returns how long a late sale or a return can change an hour. Raw data is deleted a day at a time,
+// so a refund can still be linked to a sale of the day before the window.
+func getRevisableSeconds(l *layout.Layout) int64 {
+	return int64(l.Catalog.CorrectionWindowDays+1) * cell.SecondsPerDay
+}
+
+func (b *coverageBuilder) findReturns(kind returnKind) storeset.Sparse {
+	for _, c := range b.index.returns {
+		if c.key == kind {
+			return c.stores
 		}
 	}
-	if b.scope.RefundsByReturnDate {
-		var undated sums.Bitmap
-		for _, index := range status.UndatedReturns {
-			undated.Add(int(index))
+	return nil
+}
+
+func (b *coverageBuilder) addWithholdingStores() {
+	for _, c := range b.index.days[withheldDays] {
+		if slices.ContainsFunc(b.scope.Ranges, c.key.Overlaps) && c.stores.AddTo(&b.lists.Withholding, b.available) {
+			b.hasListedStore = true
 		}
-		b.hasListedStore = b.withholding.addStores(stores, undated) || b.hasListedStore
 	}
-	for _, index := range status.PendingReturns {
-		if stores.FindMember(index) != nil {
-			b.pendingReturnCount++
-		}
+	if b.scope.RefundsByReturnDate && b.findReturns(undatedReturns).AddTo(&b.lists.Withholding, b.available) {
+		b.hasListedStore = true
+	}
+}
+
+func (b *coverageBuilder) addCaveats() {
+	if flagged := b.FindFlaggedDays(b.scope, layout.FlagUnverified); flagged != nil {
+		flagged.AddStoresTo(&b.lists.Unverified)
+		b.hasInexactDay = true
+	}
+	if flagged := b.FindFlaggedDays(b.scope, layout.FlagUnallocatedReplay); flagged != nil {
+		flagged.AddStoresTo(&b.lists.UnallocatedReplay)
 	}
 }

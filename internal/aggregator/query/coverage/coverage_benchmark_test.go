@@ -52,16 +52,19 @@ func runCoverageBenchmarks(b *testing.B, unverifiedDayCount int32) {
 			}
 		}
 		statuses = append(statuses, &Status{ShardStatus: message, gaps: newGapList(gaps, caveats)})
-		indexStatus(l, shard, statuses[shard], nil)
+		indexStatus(l, shard, statuses[shard])
 	}
 	for name, spec := range map[string]*querypb.Spec{
 		"past": {FirstDay: today - 4, LastDay: today - 2}, "today": {FirstDay: today, LastDay: today},
 		"before_recording": {FirstDay: today - 6, LastDay: today}, "year": {FirstDay: today - 364, LastDay: today},
+		"one_store": {FirstDay: today - 30, LastDay: today, Stores: []uint32{12_000}},
 	} {
 		t, answers := NewTracker(l), []Answer{{Result: &model.Result{}, Scope: l.NewScope(spec, nil)}}
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				t.ComputeCoverage(answers, statuses, nil, ChainTime{Clock: now + cell.SecondsPerHour/2, Median: now})
+				view := t.NewView(statuses, nil)
+				view.ComputeCoverage(answers, ChainTime{Clock: now + cell.SecondsPerHour/2, Median: now})
+				view.Release()
 			}
 		})
 	}

@@ -3,12 +3,11 @@ package coverage
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/query/storeset"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -44,210 +43,161 @@ func (g *GapGroup) AppendPackedStores(output []byte) []byte {
 }
 
 type gapKey struct {
-	first, last cell.Day
-	reason      wire.Gap_Reason
+	days   cell.DayRange
+	reason wire.Gap_Reason
 }
 
-type storesByGap map[gapKey][]chain.StoreCode
+func compareGapKeys(a, b gapKey) int {
+	return cmp.Or(
+		cmp.Compare(a.days.First, b.days.First), cmp.Compare(a.days.Last, b.days.Last), cmp.Compare(a.reason, b.reason))
+}
 
-func newGapGroup(gap gapKey, stores model.StoreSet) GapGroup {
+func newGapGroup(gap gapKey, codes []chain.StoreCode) GapGroup {
 	reason := model.GapBeforeRecording
 	if gap.reason != gapBeforeRecording {
 		reason = strings.ToLower(gap.reason.String())
 	}
-	days := cell.DayRange{First: gap.first, Last: gap.last}
-	codes := slices.AppendSeq(make([]chain.StoreCode, 0, stores.Count()), stores.IterateCodes())
-	group := GapGroup{codes, gap.first.String(), gap.last.String(), reason, days, gap.reason, nil}
+	group := GapGroup{codes, gap.days.First.String(), gap.days.Last.String(), reason, gap.days, gap.reason, nil}
 	group.packedStores = group.AppendPackedStores(nil)
 	return group
 }
 
-// getGapGroup shares a group among batches. Every store is in that of a comparison with a year before the history.
-func (t *Tracker) getGapGroup(gap gapKey, stores shardSets) GapGroup {
-	codes := stores.toStoreSet(t.layout)
-	key, _ := binary.Append(fmt.Append(nil, gap), binary.LittleEndian, []uint64(codes)) // A []uint64 always encodes.
+// getGapGroup shares a group among batches. Every store is in that of a range that starts before the history.
+func (t *Tracker) getGapGroup(gap gapKey, stores model.StoreSet) GapGroup {
+	key := make([]byte, 0, 4096) // That stays on the stack for most chains.
+	for _, word := range [...]uint64{uint64(gap.days.First), uint64(gap.days.Last), uint64(gap.reason)} {
+		key = binary.LittleEndian.AppendUint64(key, word)
+	}
+	for _, word := range stores {
+		key = binary.LittleEndian.AppendUint64(key, word)
+	}
 	return t.gapGroups.GetValue(key, func() (GapGroup, int) {
 		const bytesPerStore = 6
-		return newGapGroup(gap, codes), bytesPerStore * codes.Count()
+		codes := slices.AppendSeq(make([]chain.StoreCode, 0, stores.Count()), stores.IterateCodes())
+		return newGapGroup(gap, codes), bytesPerStore * len(codes)
 	})
-}
-
-func (g *GapGroup) getKey() gapKey { return gapKey{g.Days.First, g.Days.Last, g.reason} }
-
-func compareGapGroups(a, b GapGroup) int {
-	x, y := a.getKey(), b.getKey()
-	return cmp.Or(cmp.Compare(x.first, y.first), cmp.Compare(x.last, y.last), cmp.Compare(x.reason, y.reason))
-}
-
-// gapScope holds the range and the available stores of one query.
-type gapScope struct {
-	first, last  cell.Day
-	stores       model.StoreSet
-	isWholeChain bool
-	// firstCode and endCode, which is exclusive, bound stores.
-	firstCode, endCode chain.StoreCode
-}
-
-func (s *gapScope) overlapsGap(gap gapKey) bool {
-	return max(gap.first, s.first) <= min(gap.last, s.last)
-}
-
-// trimStores returns the part of codes, which ascend, from firstCode to endCode. A page of one store or district then
-// does not visit the gaps of the whole chain.
-func trimStores(codes []chain.StoreCode, firstCode, endCode chain.StoreCode) []chain.StoreCode {
-	start, _ := slices.BinarySearch(codes, firstCode)
-	count, _ := slices.BinarySearch(codes[start:], endCode)
-	return codes[start:][:count]
 }
 
 // gapCollector lists the gaps of a batch.
 type gapCollector struct {
-	index *gapIndex
-	// scopes selects the reported gaps that listGroups includes.
-	scopes []*gapScope
+	*View
+	// gapScopes selects the reported gaps that listGroups includes.
+	gapScopes []*scopeDoubts
 	// first is the earliest day of any query. The days before a store's recording are listed from it.
 	first           cell.Day
-	beforeRecording map[gapKey]shardSets
-	// codes is the storage of the results of listStoresInScope.
-	codes []chain.StoreCode
+	beforeRecording map[cell.DayRange]model.StoreSet
 }
 
-// hasGap reports whether a store of scope has reported a gap in its range: a cleared one, or else any other.
-func (x *gapIndex) hasGap(scope *gapScope, isCleared bool) bool {
-	for index := range x.groups {
-		if group := &x.groups[index]; scope.overlapsGap(group.getKey()) && group.reason.IsCleared() == isCleared &&
-			slices.ContainsFunc(trimStores(group.Stores, scope.firstCode, scope.endCode), scope.stores.Contains) {
-			return true
+func (b *coverageBuilder) addReportedGaps(doubts *scopeDoubts) {
+	hasGap := false
+	for _, c := range b.index.gaps {
+		isKnown := &b.hasListedStore
+		if c.key.reason.IsCleared() {
+			isKnown = &b.hasInexactDay
 		}
-	}
-	return false
-}
-
-func (b *coverageBuilder) newGapScope() *gapScope {
-	stores := b.scope.Selection.StoreSet
-	if len(b.unavailable) > 0 {
-		stores = slices.Clone(stores)
-		for index := range min(len(stores), len(b.unavailable)) {
-			stores[index] &^= b.unavailable[index]
-		}
-	}
-	firstWord := slices.IndexFunc(stores, func(word uint64) bool { return word != 0 })
-	return &gapScope{
-		b.scope.First, b.scope.Last, stores, stores.Count() == len(b.layout.StoreLayouts),
-		chain.StoreCode(64 * max(0, firstWord)), chain.StoreCode(64 * len(stores)),
-	}
-}
-
-func (b *coverageBuilder) addGapsBeforeRecording(stores *layout.ShardSelection, status *Status) {
-	shard := &b.layout.Shards[stores.Code]
-	for _, c := range status.getRecordings() {
-		isRecorded := c.value.firstDay <= b.scope.First || c.value.schedule.Class == 0
-		if isRecorded && c.value.firstDay >= b.firstRecordedDay {
+		if hasGap && *isKnown {
 			continue
 		}
-		for index := range c.iterateSelected(stores) {
-			code, firstDay := shard.Stores[index], c.value.firstDay
-			b.firstRecordedDay = min(b.firstRecordedDay, firstDay)
-			if isRecorded {
-				break
-			}
-			// Only a clearing gives a released time to a store without a version, and its gaps then list those days.
-			if isRemovedAndEmpty(b.layout, code, firstDay) || status.Versions[index] == 0 && status.ReleasedThrough[index] > 0 {
-				continue
-			}
-			if firstDay == noRecordedDay {
-				// Later days have not ended, or the store is behind on them.
-				firstDay = b.layout.StoreLayouts[code].GetDay(b.now.getPlausibleRelease(status.ReleasedThrough[index]))
-			}
-			for _, group := range b.findUnrecordedDays(code, shard.Schedules[index], firstDay) {
-				group.addStores(stores, c.stores)
+		if slices.ContainsFunc(b.scope.Ranges, c.key.days.Overlaps) && c.stores.Overlaps(b.available) {
+			hasGap, *isKnown = true, true
+		}
+	}
+	if hasGap && !slices.Contains(b.gaps.gapScopes, doubts) {
+		b.gaps.gapScopes = append(b.gaps.gapScopes, doubts)
+	}
+}
+
+// addGapsBeforeRecording returns the first day that any of the stores has recorded, or noRecordedDay.
+func (b *coverageBuilder) addGapsBeforeRecording() (firstRecordedDay cell.Day) {
+	firstRecordedDay = noRecordedDay
+	for _, c := range b.index.recordings {
+		firstDay := c.key.firstDay
+		isGap := c.key.isGap && firstDay > b.scope.First
+		if !isGap && firstDay >= firstRecordedDay {
+			continue
+		}
+		code, found := c.stores.FindFirst(b.available) // One store stands for its cohort.
+		if found {
+			firstRecordedDay = min(firstRecordedDay, firstDay)
+		}
+		if !found || !isGap {
+			continue
+		}
+		if firstDay == noRecordedDay { // Later days have not ended, or the stores are behind on them.
+			firstDay = b.layout.StoreLayouts[code].GetDay(b.now.getPlausibleRelease(c.key.released))
+		}
+		visitTradingParts(b.layout, code, cell.DayRange{First: b.gaps.first, Last: firstDay - 1}, func(days cell.DayRange) {
+			if b.layout.Catalog.Stores[code].SkipWeeklyClosures(max(days.First, b.scope.First)) <= min(days.Last, b.scope.Last) {
+				b.gaps.addBeforeRecording(days, c.stores, b.available)
 				b.hasListedStore = true
 			}
-			break // One store stands for its cohort.
-		}
+		})
 	}
+	return firstRecordedDay
 }
 
-// unrecordedDays holds the entries of gapCollector.beforeRecording that a store without records in days belongs to.
-type unrecordedDays struct {
-	days   gapKey
-	groups []shardSets
-}
-
-// findUnrecordedDays returns the groups of the trading days before firstDay that the range overlaps.
-func (b *coverageBuilder) findUnrecordedDays(
-	code chain.StoreCode, schedule layout.StoreSchedule, firstDay cell.Day,
-) []shardSets {
-	if b.unrecordedDays == nil {
-		b.unrecordedDays = make([]unrecordedDays, b.layout.ScheduleClassCount)
+func (c *gapCollector) addBeforeRecording(days cell.DayRange, stores storeset.Sparse, available storeset.Mask) {
+	if c.beforeRecording == nil {
+		c.beforeRecording = map[cell.DayRange]model.StoreSet{}
 	}
-	last := &b.unrecordedDays[schedule.Class]
-	days := gapKey{max(b.gaps.first, schedule.Opened), firstDay - 1, gapBeforeRecording}
-	if last.days == days {
-		return last.groups
+	members := c.beforeRecording[days]
+	if members == nil {
+		members = c.arena.Allocate(available.GetWordCount())
 	}
-	last.days, last.groups = days, last.groups[:0]
-	visitTradingParts(b.layout, code, days, func(part gapKey) {
-		if b.layout.Catalog.Stores[code].SkipWeeklyClosures(max(part.first, b.scope.First)) <= min(part.last, b.scope.Last) {
-			if b.gaps.beforeRecording[part] == nil {
-				b.gaps.beforeRecording[part] = make(shardSets, len(b.statuses))
-			}
-			last.groups = append(last.groups, b.gaps.beforeRecording[part])
-		}
-	})
-	return last.groups
+	stores.AddTo(&members, available)
+	c.beforeRecording[days] = members
 }
 
 // listGroups returns the groups in order of their dates.
-func (c *gapCollector) listGroups(t *Tracker) (groups []GapGroup) {
-	groupCount := len(c.beforeRecording)
-	for index := range c.index.groups {
-		gap := c.index.groups[index].getKey()
-		if slices.ContainsFunc(c.scopes, func(scope *gapScope) bool { return scope.overlapsGap(gap) && scope.isWholeChain }) {
-			groupCount++
-		}
+func (c *gapCollector) listGroups() (groups []GapGroup) {
+	if len(c.gapScopes) > 0 {
+		groups = c.listReportedGroups()
 	}
-	groups = slices.Grow(groups, groupCount)
-	for index := range c.index.groups {
-		if stores := c.listStoresInScope(&c.index.groups[index]); len(stores) > 0 {
-			groups = append(groups, c.index.groups[index])
-			if group := &groups[len(groups)-1]; len(stores) < len(group.Stores) {
-				group.SetStores(stores)
-			}
-		}
-	}
-	for gap, stores := range c.beforeRecording {
-		groups = append(groups, t.getGapGroup(gap, stores))
+	for days, stores := range c.beforeRecording {
+		groups = append(groups, c.tracker.getGapGroup(gapKey{days, gapBeforeRecording}, stores))
 	}
 	if len(c.beforeRecording) > 0 {
-		slices.SortFunc(groups, compareGapGroups)
+		slices.SortFunc(groups, func(a, b GapGroup) int {
+			return compareGapKeys(gapKey{a.Days, a.reason}, gapKey{b.Days, b.reason})
+		})
 	}
 	return groups
 }
 
-// listStoresInScope returns the stores of group that are in a scope whose range overlaps the gap.
-func (c *gapCollector) listStoresInScope(group *GapGroup) []chain.StoreCode {
-	sets := make([]model.StoreSet, 0, 16) // Enough to stay on the stack for most batches.
-	firstCode, endCode := chain.StoreCode(chain.MaxStores), chain.StoreCode(0)
-	for _, scope := range c.scopes {
-		switch {
-		case !scope.overlapsGap(group.getKey()):
-		case scope.isWholeChain:
-			return group.Stores
-		default:
-			sets, firstCode, endCode = append(sets, scope.stores), min(firstCode, scope.firstCode), max(endCode, scope.endCode)
+// listReportedGroups returns each reported gap with those of its stores that are in a scope whose ranges overlap it.
+func (c *gapCollector) listReportedGroups() []GapGroup {
+	// listed has the index of each gap, and the end of its stores in c.codes. A gap with all of its stores has none there.
+	listed := c.arena.Allocate(2 * len(c.index.gaps))
+	c.codes = c.codes[:0]
+	for index, gap := range c.index.gaps {
+		start, scopeCount, isWhole := len(c.codes), 0, false
+		for _, s := range c.gapScopes {
+			if !isWhole && slices.ContainsFunc(s.ranges, gap.key.days.Overlaps) {
+				isWhole = len(s.absent) == 0 && s.selection.StoreCount == len(c.layout.StoreLayouts)
+				if !isWhole {
+					c.codes, scopeCount = gap.stores.AppendCodes(c.codes, s.available), scopeCount+1
+				}
+			}
+		}
+		if isWhole {
+			c.codes = c.codes[:start]
+		} else if scopeCount > 1 {
+			slices.Sort(c.codes[start:])
+			c.codes = c.codes[:start+len(slices.Compact(c.codes[start:]))]
+		}
+		if isWhole || len(c.codes) > start {
+			listed = append(listed, uint64(index), uint64(len(c.codes)))
 		}
 	}
-	if len(sets) == 0 {
-		return nil
-	}
-	start := len(c.codes)
-	for _, code := range trimStores(group.Stores, firstCode, endCode) {
-		if slices.ContainsFunc(sets, func(set model.StoreSet) bool { return set.Contains(code) }) {
-			c.codes = append(c.codes, code)
+	groups, codes, start := make([]GapGroup, 0, len(listed)/2+len(c.beforeRecording)), slices.Clone(c.codes), uint64(0)
+	for entry := range slices.Chunk(listed, 2) {
+		groups = append(groups, c.index.gapGroups[entry[0]])
+		if end := entry[1]; end > start {
+			groups[len(groups)-1].SetStores(codes[start:end:end])
+			start = end
 		}
 	}
-	return slices.Clip(c.codes[start:])
+	return groups
 }
 
 // ExpandGaps returns one gap for each store of groups, in order of store id.

@@ -2,9 +2,7 @@ package coverage
 
 import (
 	"encoding/binary"
-	"iter"
 	"slices"
-	"sort"
 	"sync"
 	"weak"
 
@@ -37,10 +35,7 @@ type Status struct {
 	*querypb.ShardStatus
 	gaps gapList
 	// releasedCounts counts the stores that enter the median, by the time up to which they have released.
-	releasedCounts    []releasedCount
-	getCohorts        func() *statusCohorts
-	getRecordings     func() []cohort[recordingStart]
-	getUnreceivedDays func() []cohort[cell.DayRange]
+	releasedCounts []releasedCount
 	// GetPackedVersions returns the whole shard's model.VersionSegment.Packed.
 	GetPackedVersions func() []byte
 	// GetEncoding returns the encoded ShardStatus and its fingerprint, which is not 0.
@@ -58,6 +53,9 @@ type Status struct {
 	DamagedStores []chain.StoreCode
 }
 
+// emptyStatus has no store.
+var emptyStatus = &Status{ShardStatus: &querypb.ShardStatus{}}
+
 // GetSummary returns the summary of a store in a local status, or nil if the store has no state.
 func (s *Status) GetSummary(storeIndex int) *wire.Summary { return s.summaries[storeIndex] }
 
@@ -66,8 +64,8 @@ type gapList struct {
 	entries, caveats []int32
 	encoded          []byte
 	fingerprint      uint64
-	// indexCaveats is nil in the zero value.
-	indexCaveats func() *caveatIndex
+	// productCaveats is the result of selectProductCaveats.
+	productCaveats []int32
 }
 
 func newGapList(entries, caveats []int32) gapList {
@@ -80,20 +78,12 @@ func newGapList(entries, caveats []int32) gapList {
 }
 
 func newEncodedGapList(entries, caveats []int32, encoded []byte) gapList {
-	indexCaveats := sync.OnceValue(func() *caveatIndex { return newCaveatIndex(caveats) })
-	return gapList{entries, caveats, encoded, computeFingerprint(encoded), indexCaveats}
+	return gapList{entries, caveats, encoded, computeFingerprint(encoded), selectProductCaveats(caveats)}
 }
 
 type releasedCount struct {
 	released int64
 	count    int
-}
-
-// storeRange is one entry of ShardStatus.Withholding or GapList.Entries.
-type storeRange struct {
-	storeIndex  int32
-	first, last cell.Day
-	reason      int32 // Only for a gap.
 }
 
 func (s *Status) GetFingerprint() uint64 {
@@ -166,7 +156,7 @@ func (t *Tracker) GetLocalStatus(
 		encoded, _ := proto.Marshal(status.ShardStatus) // A message without strings always encodes.
 		return encoded, computeFingerprint(encoded)
 	})
-	indexStatus(l, shard, status, previous)
+	indexStatus(l, shard, status)
 	cached.status = status
 	return status
 }
@@ -178,13 +168,8 @@ func (s *Status) copyStores(previous *Status, start, end int) {
 	}
 	copy(s.ReleasedThrough[start:end], previous.ReleasedThrough[start:])
 	copy(s.FirstDays[start:end], previous.FirstDays[start:])
-	// An entry has width elements, of which the first is the store index, and entries ascend by it.
 	appendEntries := func(target, entries []int32, width int) []int32 {
-		findOffset := func(storeIndex int) int {
-			isReached := func(entry int) bool { return int(entries[entry*width]) >= storeIndex }
-			return width * sort.Search(len(entries)/width, isReached)
-		}
-		return append(target, entries[findOffset(start):findOffset(end)]...)
+		return append(target, findStoreEntries(entries, width, start, end)...)
 	}
 	s.Withholding = appendEntries(s.Withholding, previous.Withholding, withholdingWidth)
 	s.gaps.entries = appendEntries(s.gaps.entries, previous.gaps.entries, gapWidth)
@@ -243,8 +228,8 @@ func findFirstRecordedDay(store *layout.Store, snapshot *storage.ShardSnapshot, 
 
 func computeFingerprint(encoded []byte) uint64 { return max(1, xxh3.Hash(encoded)) }
 
-// indexStatus derives the fields that local and remote statuses share. previous may be nil.
-func indexStatus(l *layout.Layout, shard chain.ShardCode, status, previous *Status) {
+// indexStatus derives the fields that local and remote statuses share.
+func indexStatus(l *layout.Layout, shard chain.ShardCode, status *Status) {
 	for index, released := range status.ReleasedThrough {
 		// A store that has sent nothing, or has released its last trading day, says nothing about the time.
 		if released <= 0 || released >= l.ClosedAtByClass[l.Shards[shard].Schedules[index].Class] {
@@ -257,17 +242,6 @@ func indexStatus(l *layout.Layout, shard chain.ShardCode, status, previous *Stat
 			status.releasedCounts[position].count++
 		}
 	}
-	status.getCohorts = sync.OnceValue(func() *statusCohorts { return newStatusCohorts(l, &l.Shards[shard], status) })
-	if firstDays, versions := status.FirstDays, status.Versions; previous != nil && status.hasSameRecordings(previous) {
-		status.getRecordings = previous.getRecordings
-	} else {
-		status.getRecordings = sync.OnceValue(func() []cohort[recordingStart] {
-			return listRecordings(&l.Shards[shard], firstDays, versions)
-		})
-	}
-	status.getUnreceivedDays = sync.OnceValue(func() []cohort[cell.DayRange] {
-		return listUnreceivedDays(l, &l.Shards[shard], status)
-	})
 	status.GetPackedVersions = sync.OnceValue(func() []byte {
 		packed := make([]byte, 0, 2*len(status.Versions))
 		for _, version := range status.Versions {
@@ -275,16 +249,4 @@ func indexStatus(l *layout.Layout, shard chain.ShardCode, status, previous *Stat
 		}
 		return packed
 	})
-}
-
-// iterateRanges yields the entries that start on or before last.
-func iterateRanges(entries []int32, width int, last cell.Day) iter.Seq[storeRange] {
-	return func(yield func(storeRange) bool) {
-		for ; len(entries) >= width; entries = entries[width:] {
-			r := storeRange{entries[0], cell.Day(entries[1]), cell.Day(entries[2]), entries[width-1]}
-			if r.first <= last && !yield(r) {
-				return
-			}
-		}
-	}
 }

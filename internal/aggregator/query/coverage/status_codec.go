@@ -27,29 +27,34 @@ func DecodeStatus(
 	}
 	fingerprint := computeFingerprint(encoded)
 	status := &Status{ShardStatus: message, GetEncoding: func() ([]byte, uint64) { return encoded, fingerprint }}
-	if len(encodedGaps) > 0 {
-		status.gaps = newEncodedGapList(gaps.Entries, gaps.Caveats, encodedGaps)
-		status.gaps.encoded = nil // Only a local status is sent on.
-	} else if known != nil && message.GapFingerprint != 0 {
-		status.gaps = known.gaps
-	}
 	hasValidIndexes := func(entries []int32, width int) bool {
+		var previousIndex int32
 		for entry := range slices.Chunk(entries, width) {
-			if len(entry) != width || entry[0] < 0 || int(entry[0]) >= storeCount {
+			if len(entry) != width || entry[0] < previousIndex || int(entry[0]) >= storeCount {
 				return false
 			}
+			previousIndex = entry[0]
 		}
 		return true
 	}
 	isValid := len(message.Versions) == storeCount && len(message.ReleasedThrough) == storeCount &&
-		len(message.FirstDays) == storeCount && message.GapFingerprint == status.gaps.fingerprint &&
+		len(message.FirstDays) == storeCount &&
 		hasValidIndexes(message.Withholding, withholdingWidth) && hasValidIndexes(gaps.Entries, gapWidth) &&
 		hasValidIndexes(gaps.Caveats, caveatWidth) &&
 		hasValidIndexes(message.PendingReturns, 1) && hasValidIndexes(message.UndatedReturns, 1)
 	if !isValid {
 		return nil, errMalformedStatus
 	}
-	indexStatus(l, shard, status, known)
+	if len(encodedGaps) > 0 {
+		status.gaps = newEncodedGapList(gaps.Entries, gaps.Caveats, encodedGaps)
+		status.gaps.encoded = nil // Only a local status is sent on.
+	} else if known != nil && message.GapFingerprint != 0 {
+		status.gaps = known.gaps
+	}
+	if message.GapFingerprint != status.gaps.fingerprint {
+		return nil, errMalformedStatus
+	}
+	indexStatus(l, shard, status)
 	return status, nil
 }
 

@@ -8,14 +8,16 @@ import (
 	"github.com/storesum/storesum/internal/memo"
 )
 
-// Tracker derives statuses and coverage under one layout. It caches the last local status of each shard and the index
-// of gaps, and updates both incrementally. It is safe for concurrent use.
+// Tracker derives statuses and coverage under one layout. It caches the last local status of each shard and the
+// chainIndex, and updates both incrementally. It is safe for concurrent use.
 type Tracker struct {
 	layout        *layout.Layout
 	localStatuses []localStatus // By shard code.
-	gapIndex      atomic.Pointer[gapIndex]
-	medians       atomic.Pointer[chainMedians]
-	gapGroups     memo.Cache[GapGroup]
+	// chainIndexMutex orders the updates of chainIndex.
+	chainIndex      atomic.Pointer[chainIndex]
+	chainIndexMutex sync.Mutex
+	medians         atomic.Pointer[chainMedians]
+	gapGroups       memo.Cache[GapGroup]
 }
 
 type localStatus struct {
@@ -26,6 +28,6 @@ type localStatus struct {
 // NewTracker returns a Tracker with empty caches.
 func NewTracker(l *layout.Layout) *Tracker {
 	t := &Tracker{layout: l, localStatuses: make([]localStatus, len(l.Shards))}
-	t.gapIndex.Store(&gapIndex{shards: make([]shardGaps, len(l.Shards))})
+	t.chainIndex.Store(&chainIndex{statuses: make([]*Status, len(l.Shards))})
 	return t
 }

@@ -6,132 +6,144 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
-	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/aggregator/query/storeset"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
 )
 
-// View implements layout.Doubts on one status of each shard. It reads no clock, so all nodes find the same. It
-// is not safe for concurrent use.
+// View finds the coverage and the layout.Doubts of queries, from one status of each shard. Its doubts depend on no
+// clock, so all nodes find the same. It is not safe for concurrent use.
 type View struct {
+	tracker     *Tracker
 	layout      *layout.Layout
 	statuses    []*Status
 	unavailable model.StoreSet
-	getGapIndex func() *gapIndex
-	hasCaveats  bool
-	flagged     sums.Bitmap // The buffer of findFlaggedStores.
+	// index is nil until getIndex needs it.
+	index *chainIndex
+	// scopes has an entry for each distinct stores and ranges. The entries beyond its length are spare.
+	scopes []*scopeDoubts
+	arena  storeset.Arena
+	// These buffers belong to ComputeCoverage.
+	zones []zoneTimes
+	codes []uint32
 }
+
+// scopeDoubts holds what the queries of a batch with the same stores and ranges share.
+type scopeDoubts struct {
+	selection *layout.Selection
+	ranges    []cell.DayRange
+	// available has the selected stores that have a status and are not unavailable, and absent the others.
+	available storeset.Mask
+	absent    storeset.Sparse
+	// knownFlags has a bit for each valid element of flagged.
+	flagged    [layout.DayFlagCount]layout.FlaggedDays
+	knownFlags uint8
+}
+
+var viewPool = sync.Pool{New: func() any { return new(View) }}
 
 // NewView takes statuses by shard. A store without one counts as unavailable.
 func (t *Tracker) NewView(statuses []*Status, unavailable model.StoreSet) *View {
-	return &View{
-		t.layout, statuses, unavailable, sync.OnceValue(func() *gapIndex { return t.getGapIndex(statuses) }),
-		slices.ContainsFunc(statuses, func(s *Status) bool { return s != nil && len(s.gaps.caveats) > 0 }), nil,
-	}
+	v := viewPool.Get().(*View)
+	v.tracker, v.layout, v.statuses, v.unavailable = t, t.layout, statuses, unavailable
+	return v
 }
 
-func (v *View) mayHaveFlag(flag layout.DayFlag) bool {
-	return v.hasCaveats || flag == layout.FlagMissing || flag == layout.FlagSilent
+// Release recycles v, and the results of its FindFlaggedDays.
+func (v *View) Release() {
+	for _, s := range v.scopes {
+		for flag := range s.flagged {
+			s.flagged[flag].Reset(storeset.Mask{}, nil, nil)
+		}
+		*s = scopeDoubts{ranges: s.ranges[:0], flagged: s.flagged}
+	}
+	v.arena.Reset()
+	*v = View{scopes: v.scopes[:0], arena: v.arena, zones: v.zones, codes: v.codes}
+	viewPool.Put(v)
 }
 
-// NewFlagTest implements layout.Doubts. It reads a shard only when a call needs it, so the cost of a ranking by store
-// follows its rows.
-func (v *View) NewFlagTest(selection *layout.Selection, flag layout.DayFlag, ranges []cell.DayRange) layout.FlagTest {
-	hasFlag := func(stores *layout.ShardSelection) bool { return v.findFlaggedStores(stores, flag, ranges) != nil }
-	switch {
-	case !v.mayHaveFlag(flag), !slices.ContainsFunc(selection.Shards, hasFlag):
-		return nil
-	case len(selection.GroupStores) == 1:
-		return func(int) bool { return true }
-	case len(selection.GroupStores) == selection.StoreSet.Count():
-		flagged, isRead := make([]sums.Bitmap, len(v.statuses)), make([]bool, len(v.statuses))
-		return func(group int) bool {
-			store := &v.layout.StoreLayouts[selection.GroupStores[group]]
-			if shard := store.Shard; !isRead[shard] {
-				flagged[shard] = slices.Clone(v.findFlaggedStores(selection.FindShard(shard), flag, ranges))
-				isRead[shard] = true
-			}
-			return flagged[store.Shard].Contains(int(store.IndexInShard))
-		}
+func (v *View) getIndex() *chainIndex {
+	if v.index == nil {
+		v.index = v.tracker.getChainIndex(v.statuses)
 	}
-	var groups sums.Bitmap
-	unread := selection.Shards
-	return func(group int) bool {
-		for ; len(unread) > 0 && !groups.Contains(group); unread = unread[1:] {
-			classes := unread[0].Classes
-			if len(classes) == 1 && groups.Contains(int(classes[0].Group)) {
-				continue
-			}
-			flagged := v.findFlaggedStores(unread[0], flag, ranges)
-			for index := 0; index < len(classes) && flagged != nil; index++ {
-				if hasCommonStore(flagged, classes[index].Stores) {
-					groups.Add(int(classes[index].Group))
-				}
-			}
-		}
-		return groups.Contains(group)
-	}
+	return v.index
 }
 
-// findFlaggedStores returns those of stores that have flag on a day of ranges, or nil. An unavailable store has
-// layout.FlagMissing on every day, and no other flag. The result is valid until the next call.
-func (v *View) findFlaggedStores(
-	stores *layout.ShardSelection, flag layout.DayFlag, ranges []cell.DayRange,
-) sums.Bitmap {
-	if !v.mayHaveFlag(flag) {
-		return nil
-	}
-	v.flagged = append(v.flagged[:0], make(sums.Bitmap, len(stores.All))...)
-	flagged, status := v.flagged, v.statuses[stores.Code]
-	var available sums.Bitmap
-	if status != nil {
-		available = v.layout.RemoveStores(stores, v.unavailable).All
-		for _, days := range ranges {
-			v.addShardStores(flagged, stores.Code, flag, days)
+func (v *View) getScopeDoubts(scope *layout.Scope) *scopeDoubts {
+	for _, s := range v.scopes {
+		if s.selection.HasSameStores(scope.Selection) && slices.Equal(s.ranges, scope.Ranges) {
+			return s
 		}
 	}
-	var union uint64
-	for index, selected := range stores.All {
-		var availableWord uint64
-		if index < len(available) {
-			availableWord = available[index]
-		}
-		flagged[index] &= availableWord
-		if flag == layout.FlagMissing {
-			flagged[index] |= selected &^ availableWord
-		}
-		union |= flagged[index]
+	v.scopes = slices.Grow(v.scopes, 1)[:len(v.scopes)+1]
+	last := &v.scopes[len(v.scopes)-1]
+	if *last == nil {
+		*last = new(scopeDoubts)
 	}
-	if union == 0 {
+	s, selected := *last, scope.Selection.StoreSet
+	s.selection, s.ranges, s.available = scope.Selection, append(s.ranges, scope.Ranges...), scope.Selection.Mask
+	absent := append(v.arena.Allocate(len(selected)), v.unavailable...)
+	for _, shard := range scope.Selection.Shards {
+		if v.statuses[shard.Code] == nil {
+			absent.AddAll(v.layout.Shards[shard.Code].StoreSet)
+		}
+	}
+	s.absent = storeset.NewSparse(absent, selected)
+	if len(s.absent) > 0 {
+		available := append(v.arena.Allocate(len(selected)), selected...)
+		for index := range min(len(available), len(absent)) {
+			available[index] &^= absent[index]
+		}
+		s.available = storeset.NewMask(available)
+	}
+	return s
+}
+
+// FindFlaggedDays implements layout.Doubts. An unavailable store has layout.FlagMissing on every day, and no other
+// flag.
+func (v *View) FindFlaggedDays(scope *layout.Scope, flag layout.DayFlag) *layout.FlaggedDays {
+	s := v.getScopeDoubts(scope)
+	flagged := &s.flagged[flag]
+	if s.knownFlags>>flag&1 == 0 {
+		s.knownFlags |= 1 << flag
+		v.findSpans(flagged, s, flag)
+	}
+	if flagged.IsEmpty() {
 		return nil
 	}
 	return flagged
 }
 
-// addShardStores adds to flagged the stores of a shard with a status that have flag on any of days.
-func (v *View) addShardStores(flagged sums.Bitmap, shard chain.ShardCode, flag layout.DayFlag, days cell.DayRange) {
-	switch status := v.statuses[shard]; flag {
-	case layout.FlagUnverified:
-		status.gaps.getCaveatIndex().unverified.addStores(flagged, days)
-	case layout.FlagUnallocatedReplay:
-		status.gaps.getCaveatIndex().unallocatedReplay.addStores(flagged, days)
-	case layout.FlagSilent:
-		v.getGapIndex().shards[shard].silent.addStores(flagged, days)
-	case layout.FlagMissing:
-		v.getGapIndex().shards[shard].missing.addStores(flagged, days)
-		for _, c := range status.getUnreceivedDays() {
-			if c.value.Overlaps(days) {
-				addWords(flagged, c.stores)
+func (v *View) findSpans(flagged *layout.FlaggedDays, s *scopeDoubts, flag layout.DayFlag) {
+	index, stores := v.getIndex(), s.available
+	if flag == layout.FlagMissing {
+		stores = s.selection.Mask
+	}
+	flagged.Reset(stores, s.ranges, &v.arena)
+	addDays := func(kinds ...dayKind) {
+		for _, kind := range kinds {
+			for _, c := range index.days[kind] {
+				flagged.AddSpan(c.key, c.stores)
 			}
 		}
 	}
-}
-
-func hasCommonStore(a, b sums.Bitmap) bool {
-	for index := range min(len(a), len(b)) {
-		if a[index]&b[index] != 0 {
-			return true
+	addGaps := func(isFlagged func(wire.Gap_Reason) bool) {
+		for _, c := range index.gaps {
+			if isFlagged(c.key.reason) {
+				flagged.AddSpan(c.key.days, c.stores)
+			}
 		}
 	}
-	return false
+	switch flag {
+	case layout.FlagUnverified:
+		addDays(unverifiedDays)
+	case layout.FlagUnallocatedReplay:
+		addDays(replayedDays)
+	case layout.FlagSilent:
+		addGaps(func(reason wire.Gap_Reason) bool { return reason == wire.Gap_NO_TRANSACTIONS })
+	case layout.FlagMissing:
+		flagged.AddSpan(cell.DayRange{Last: cell.MaxDay}, s.absent)
+		addDays(withheldDays, unreleasedDays, unrecordedDays)
+		addGaps(func(reason wire.Gap_Reason) bool { return reason != wire.Gap_CLEARED_SILENCE })
+	}
 }

@@ -27,9 +27,8 @@ type Layout struct {
 	// storesByValue lists, for each attribute and rank, the stores that may have that value.
 	storesByValue map[string][][]chain.StoreCode
 
-	StoreLayouts       []Store // By store code.
-	Shards             []Shard // By shard code.
-	ScheduleClassCount int
+	StoreLayouts []Store // By store code.
+	Shards       []Shard // By shard code.
 	// ClosedAtByClass holds the Store.ClosedAt of each StoreSchedule.Class.
 	ClosedAtByClass []int64
 	// FirstClosedDay is the earliest Store.Closed.
@@ -185,10 +184,7 @@ func (l *Layout) addStores() {
 		shard.StoreSet.Add(store.Code)
 		l.StoreLayouts[code], storeIDs[code], storeShards[code] = entry, store.ID, store.Shard
 	}
-	for shard := range l.Shards {
-		l.Shards[shard].indexSchedules()
-	}
-	l.Directory, l.ScheduleClassCount = model.NewDirectory(storeIDs, storeShards), len(scheduleClasses)
+	l.Directory = model.NewDirectory(storeIDs, storeShards)
 }
 
 func (l *Layout) HasAttribute(name string) bool { return l.Attributes[name].Ranks != nil }

@@ -56,5 +56,5 @@ func (l *Layout) GetSelection(key SelectionKey, spec *querypb.Spec) *Selection {
 // HasSameScope reports whether both have the same stores, ranges and refund basis, and so the same coverage.
 func (s *Scope) HasSameScope(other *Scope) bool {
 	return slices.Equal(s.Ranges, other.Ranges) && s.RefundsByReturnDate == other.RefundsByReturnDate &&
-		(s.Selection == other.Selection || slices.Equal(s.Selection.StoreSet, other.Selection.StoreSet))
+		s.Selection.HasSameStores(other.Selection)
 }

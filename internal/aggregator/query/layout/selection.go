@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"unique"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/storeset"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -16,7 +18,10 @@ import (
 // dimensions. It is immutable.
 type Selection struct {
 	StoreSet model.StoreSet
-	Shards   []*ShardSelection // Ascending by code.
+	// Mask has the same stores, and StoreCount is their number.
+	Mask       storeset.Mask
+	StoreCount int
+	Shards     []*ShardSelection // Ascending by code.
 	// GroupStores holds one store of each group.
 	GroupStores []chain.StoreCode
 	// GroupRanks holds the rank of each of them in Layout.Stores.
@@ -26,6 +31,10 @@ type Selection struct {
 	TradingDays []cell.DayRange
 
 	shardsByCode []*ShardSelection
+	// groupSets holds the stores of each group. It is nil if there is one group, or one for each store.
+	groupSets []storeset.Sparse
+	// storesKey is equal for selections with the same stores.
+	storesKey unique.Handle[string]
 }
 
 // ShardSelection is the part of a Selection in one shard.
@@ -151,6 +160,12 @@ func (l *Layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *S
 			result.GroupStores = append(result.GroupStores, code)
 			result.GroupRanks = append(result.GroupRanks, l.Stores.Ranks[code])
 		}
+		if !dimensions.Has(DimensionStore) {
+			if int(member.Group) == len(result.groupSets) {
+				result.groupSets = append(result.groupSets, nil)
+			}
+			result.groupSets[member.Group] = result.groupSets[member.Group].Append(code)
+		}
 		if dimensions.Has(DimensionUTCHour) {
 			member.Calendar = entry.Calendar
 		} else if dimensions.Has(DimensionHour) {
@@ -170,6 +185,17 @@ func (l *Layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *S
 			result.TradingDays = append(result.TradingDays, cell.DayRange{First: entry.Opened, Last: entry.Closed})
 		}
 	}
+	if len(result.groupSets) == 1 || len(result.groupSets) == len(stores) {
+		result.groupSets = nil
+	}
+	result.Mask, result.StoreCount = storeset.NewMask(result.StoreSet), len(stores)
+	var key []byte
+	for index, word := range result.StoreSet {
+		if word != 0 {
+			key = binary.LittleEndian.AppendUint64(binary.AppendUvarint(key, uint64(index)), word)
+		}
+	}
+	result.storesKey = unique.Make(string(key))
 	result.shardsByCode = slices.Clone(shards)
 	result.Shards = slices.DeleteFunc(shards, func(shard *ShardSelection) bool { return shard == nil })
 	for _, shard := range result.Shards {
@@ -181,6 +207,10 @@ func (l *Layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *S
 func (s *Selection) estimateBytes() int {
 	const shardBytes, memberBytes, classBytes = 256, 16, 48
 	byteCount := 8*cap(s.StoreSet) + 16*len(s.shardsByCode) + 4*(cap(s.GroupStores)+cap(s.GroupRanks))
+	byteCount += len(s.storesKey.Value())
+	for _, stores := range s.groupSets {
+		byteCount += 24 + 16*cap(stores)
+	}
 	for _, shard := range s.Shards {
 		byteCount += shardBytes + memberBytes*len(shard.Members) + classBytes*cap(shard.Classes) + 2*len(shard.positions)
 		if len(shard.Classes) < len(shard.Members) { // Otherwise getSingleStore has their bitmaps.
@@ -188,6 +218,11 @@ func (s *Selection) estimateBytes() int {
 		}
 	}
 	return byteCount
+}
+
+// HasSameStores reports whether both select the same stores, in whichever groups.
+func (s *Selection) HasSameStores(other *Selection) bool {
+	return s.storesKey == other.storesKey || s.StoreCount+other.StoreCount == 0
 }
 
 // FindShard returns the selected stores of a shard, or nil if there are none.

@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -15,7 +14,7 @@ import (
 // StoreSchedule is equal for stores that trade at the same times.
 type StoreSchedule struct {
 	Opened cell.Day
-	// Class numbers the distinct combinations of calendar, closing day and closures, below Layout.ScheduleClassCount.
+	// Class numbers the distinct combinations of calendar, closing day and closures.
 	Class int32
 }
 
@@ -25,32 +24,6 @@ type Shard struct {
 	StoreSet  model.StoreSet
 	Stores    []chain.StoreCode
 	Schema    *sums.Schema
-
-	storesBySchedule map[StoreSchedule]sums.Bitmap
-}
-
-// IterateSchedules divides the store indexes that are in both sets by StoreSchedule. It yields the first of each part,
-// and the part, which is valid until the next step.
-func (s *Shard) IterateSchedules(stores, selected sums.Bitmap) iter.Seq2[int, sums.Bitmap] {
-	return func(yield func(int, sums.Bitmap) bool) {
-		wordCount := min(len(stores), len(selected))
-		var words [32]uint64 // Enough to stay on the stack for most shards.
-		buffer := append(sums.Bitmap(words[:0]), make(sums.Bitmap, 2*wordCount)...)
-		visited, part := buffer[:wordCount], buffer[wordCount:]
-		for first := range wordCount {
-			for word := stores[first] & selected[first]; word != 0; word &^= visited[first] {
-				if index := 64*first + bits.TrailingZeros64(word); !visited.Contains(index) {
-					for position, same := range s.storesBySchedule[s.Schedules[index]][:wordCount] {
-						part[position] = same & stores[position] & selected[position]
-						visited[position] |= same
-					}
-					if !yield(index, part) {
-						return
-					}
-				}
-			}
-		}
-	}
 }
 
 // AddCodes adds the stores with storeIndexes to target. A shard's codes are scattered, so that costs a step for each of
@@ -90,15 +63,5 @@ func (s *Shard) AddCodes(target *model.StoreSet, storeIndexes sums.Bitmap) {
 	}
 	for (*target)[len(*target)-1] == 0 {
 		*target = (*target)[:len(*target)-1]
-	}
-}
-
-func (s *Shard) indexSchedules() {
-	s.storesBySchedule = map[StoreSchedule]sums.Bitmap{}
-	for index, schedule := range s.Schedules {
-		if s.storesBySchedule[schedule] == nil {
-			s.storesBySchedule[schedule] = make(sums.Bitmap, (len(s.Stores)+63)/64)
-		}
-		s.storesBySchedule[schedule][index/64] |= 1 << (index % 64)
 	}
 }

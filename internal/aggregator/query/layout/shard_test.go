@@ -2,7 +2,6 @@ package layout
 
 import (
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -16,11 +15,9 @@ func drawShard(random *rand.Rand) *Shard {
 	for code := range chain.StoreCode(1 + random.IntN(2000)) {
 		if code == 0 || random.IntN(3) == 0 {
 			shard.Stores = append(shard.Stores, code)
-			shard.Schedules = append(shard.Schedules, StoreSchedule{Class: random.Int32N(9)})
 			shard.StoreSet.Add(code)
 		}
 	}
-	shard.indexSchedules()
 	return shard
 }
 
@@ -46,27 +43,6 @@ func TestAddCodesEqualsAddingEachStore(t *testing.T) {
 		shard.AddCodes(&actual, indexes)
 		if !slices.Equal(actual, expected) {
 			t.Fatalf("AddCodes(%x) gave %x, expected %x", indexes, actual, expected)
-		}
-	}
-}
-
-func TestIterateSchedulesPartitionsTheIntersection(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
-	for range 500 {
-		shard := drawShard(random)
-		stores, selected := drawIndexes(random, len(shard.Stores)), drawIndexes(random, len(shard.Stores))
-		expected, actual := map[StoreSchedule][]int{}, map[StoreSchedule][]int{}
-		for index := range stores.IterateStores {
-			if schedule := shard.Schedules[index]; selected.Contains(index) {
-				expected[schedule] = append(expected[schedule], index)
-			}
-		}
-		for index, part := range shard.IterateSchedules(stores, selected) {
-			schedule := shard.Schedules[index]
-			actual[schedule] = slices.AppendSeq(actual[schedule], part.IterateStores)
-		}
-		if !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("IterateSchedules gave %v, expected %v", actual, expected)
 		}
 	}
 }

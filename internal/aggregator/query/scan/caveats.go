@@ -28,7 +28,7 @@ type caveatIndex [][]layout.Caveat
 func (t *Table) SetDoubts(doubts layout.Doubts) {
 	p := t.plan
 	t.doubts, t.flagTests = doubts, map[bucketDays]*flagTests{}
-	t.testedFlags, t.presentFlags, t.totalFlagTests = 0, 0, nil
+	t.testedFlags, t.flagged = 0, [layout.DayFlagCount]*layout.FlaggedDays{}
 	for _, bucket := range t.bucketList {
 		bucket.flagTests = nil
 	}
@@ -80,10 +80,10 @@ func (p *Plan) findBucketDays(bucket *timeBucket) (days cell.DayRange, step cell
 	if bucket == nil {
 		return cell.DayRange{First: p.First, Last: p.Last}, 1
 	}
-	if bucket.step == 0 {
-		bucket.days, bucket.step = p.computeBucketDays(bucket)
+	if bucket.Step == 0 {
+		bucket.DayRange, bucket.Step = p.computeBucketDays(bucket)
 	}
-	return bucket.days, bucket.step
+	return bucket.DayRange, bucket.Step
 }
 
 func (p *Plan) computeBucketDays(bucket *timeBucket) (days cell.DayRange, step cell.Day) {

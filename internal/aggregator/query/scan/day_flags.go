@@ -7,17 +7,13 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// bucketDays holds the days of a time bucket: each step-th of days.
-type bucketDays struct {
-	days cell.DayRange
-	step cell.Day
-}
+type bucketDays = layout.DaySet
 
-// flagTests caches the tests of one bucketDays, by flag and index into Scope.Ranges.
+// flagTests caches the flagged store groups of one bucketDays, by flag and index into Scope.Ranges.
 type flagTests struct {
 	bucketDays
-	tests [layout.DayFlagCount][1 + len(comparisonSuffixes)]layout.FlagTest
-	// builtRanges has a bit for each element of tests that is valid.
+	groups [layout.DayFlagCount][1 + len(comparisonSuffixes)]layout.GroupSet
+	// builtRanges has a bit for each element of groups that is valid.
 	builtRanges [layout.DayFlagCount]uint8
 }
 
@@ -27,35 +23,34 @@ func (t *Table) hasFlag(key *rowKey, flag layout.DayFlag, offset cell.Day) bool 
 	if !t.hasFlagInScope(flag) {
 		return false
 	}
+	if key.bucket == nil {
+		return t.flagged[flag].HasDay(layout.DaySet{DayRange: t.plan.Ranges[0].Shift(-offset), Step: 1})
+	}
 	cache, rangeIndex := t.getFlagTests(key.bucket), 1+slices.Index(t.plan.offsets, offset)
-	isFlagged := &cache.tests[flag][rangeIndex]
+	groups := &cache.groups[flag][rangeIndex]
 	if cache.builtRanges[flag]>>rangeIndex&1 == 0 {
 		cache.builtRanges[flag] |= 1 << rangeIndex
-		*isFlagged = t.doubts.NewFlagTest(t.plan.Selection, flag, cache.listRanges(offset))
+		days := layout.DaySet{DayRange: cache.Shift(-offset), Step: cache.Step}
+		*groups = t.flagged[flag].FindGroups(t.plan.Selection, days)
 	}
-	return *isFlagged != nil && (key.bucket == nil || (*isFlagged)(key.storeGroup))
+	return groups.Contains(uint32(key.storeGroup))
 }
 
 // hasFlagInScope reports whether a selected store has flag in any of the query's ranges.
 func (t *Table) hasFlagInScope(flag layout.DayFlag) bool {
 	if t.testedFlags>>flag&1 == 0 && t.doubts != nil {
 		t.testedFlags |= 1 << flag
-		if t.doubts.NewFlagTest(t.plan.Selection, flag, t.plan.Ranges) != nil {
-			t.presentFlags |= 1 << flag
-		}
+		t.flagged[flag] = t.doubts.FindFlaggedDays(&t.plan.Scope, flag)
 	}
-	return t.presentFlags>>flag&1 != 0
+	return t.flagged[flag] != nil
 }
 
-// getFlagTests returns the cache of a bucket, or for nil of the total. Buckets with the same days share one.
+// getFlagTests returns the cache of a bucket. Buckets with the same days share one.
 func (t *Table) getFlagTests(bucket *timeBucket) *flagTests {
-	cache := &t.totalFlagTests
-	if bucket != nil {
-		cache = &bucket.flagTests
-	}
+	cache := &bucket.flagTests
 	if *cache == nil {
 		days, step := t.plan.findBucketDays(bucket)
-		key := bucketDays{days, step}
+		key := bucketDays{DayRange: days, Step: step}
 		*cache = t.flagTests[key]
 		if *cache == nil {
 			*cache = &flagTests{bucketDays: key}
@@ -63,17 +58,6 @@ func (t *Table) getFlagTests(bucket *timeBucket) *flagTests {
 		}
 	}
 	return *cache
-}
-
-func (b bucketDays) listRanges(offset cell.Day) (ranges []cell.DayRange) {
-	days := b.days.Shift(-offset)
-	if b.step == 1 {
-		return []cell.DayRange{days}
-	}
-	for day := days.First; day <= days.Last; day += b.step {
-		ranges = append(ranges, cell.DayRange{First: day, Last: day})
-	}
-	return ranges
 }
 
 // listFlaggedRows returns the indexes of the rows that have a store-day with flag, and then len(rows) for the total.

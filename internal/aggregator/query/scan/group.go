@@ -65,7 +65,7 @@ func (p *Plan) readsSameRows(other *Plan) bool {
 	hasSameCohorts := len(p.Spec.Stores) > 0 || len(p.Selection.GroupStores) == len(other.Selection.GroupStores)
 	return hasSameCohorts &&
 		slices.Equal(p.Ranges, other.Ranges) && p.hasOneRecordPerShard() && other.hasOneRecordPerShard() &&
-		slices.Equal(p.Selection.StoreSet, other.Selection.StoreSet)
+		p.Selection.HasSameStores(other.Selection)
 }
 
 func (g *Group) planReads() {

@@ -32,11 +32,11 @@ type Table struct {
 	// prunedCount is the number of records that PruneRecords has left in pages.
 	prunedCount int
 	// SetDoubts sets doubts, and the caches of it.
-	doubts                    layout.Doubts
-	getReportedCaveats        func() caveatIndex
-	flagTests                 map[bucketDays]*flagTests
-	totalFlagTests            *flagTests
-	testedFlags, presentFlags uint8
+	doubts             layout.Doubts
+	getReportedCaveats func() caveatIndex
+	flagTests          map[bucketDays]*flagTests
+	flagged            [layout.DayFlagCount]*layout.FlaggedDays
+	testedFlags        uint8
 	// splitGroups caches the shares that isSplit computes, by the caveat's kind and product.
 	splitGroups map[[2]int][]memberShare
 }

@@ -1,6 +1,8 @@
 package coverage
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -12,10 +14,11 @@ func (t *Tracker) ListWithheldDays(statuses []*Status, withholding model.StoreSe
 		if status == nil {
 			continue
 		}
-		for days := range iterateRanges(status.Withholding, withholdingWidth, cell.MaxDay) {
-			if code := t.layout.Shards[shard].Stores[days.storeIndex]; withholding.Contains(code) {
+		for entry := range slices.Chunk(status.Withholding, withholdingWidth) {
+			code, days := t.layout.Shards[shard].Stores[entry[0]], getEntryDays(entry)
+			if withholding.Contains(code) && days.First <= cell.MaxDay {
 				id := t.layout.Catalog.Stores[code].ID
-				entries = append(entries, model.Gap{Store: id, From: days.first.String(), To: days.last.String()})
+				entries = append(entries, model.Gap{Store: id, From: days.First.String(), To: days.Last.String()})
 			}
 		}
 	}

@@ -22,8 +22,8 @@ const (
 // Doubts says what the sums of a set of snapshots do not prove. Package coverage implements it, and package scan
 // applies it to rows.
 type Doubts interface {
-	// NewFlagTest returns nil if no store of selection has flag on a day of ranges.
-	NewFlagTest(selection *Selection, flag DayFlag, ranges []cell.DayRange) FlagTest
+	// FindFlaggedDays returns nil if no store of scope has flag on a day of its ranges.
+	FindFlaggedDays(scope *Scope, flag DayFlag) *FlaggedDays
 	// ListProductCaveats returns the caveats of the available stores of scope, other than those that are a DayFlag.
 	ListProductCaveats(scope *Scope) []Caveat
 }
@@ -39,6 +39,3 @@ type Caveat struct {
 	IsUnconditional bool
 	CompleteMembers uint64
 }
-
-// FlagTest reports whether a store of one group of a Selection has a flag. It is not safe for concurrent use.
-type FlagTest func(group int) bool
