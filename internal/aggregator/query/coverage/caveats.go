@@ -131,12 +131,18 @@ func (v *View) listUnverifiedDays(answers []Answer, unverified model.StoreSet) (
 	if slices.ContainsFunc(answers, func(a Answer) bool { return a.HasDetails }) {
 		limit = maxDetailedUnverifiedRanges
 	}
-	var parts []cell.DayRange
+	var ranges, parts []cell.DayRange
 	for code := range unverified.IterateCodes() {
 		if len(entries) >= limit {
 			break
 		}
-		parts = v.appendUnverifiedParts(parts[:0], code, answers)
+		ranges = ranges[:0]
+		for index := range answers {
+			if scope := &answers[index].Scope; scope.Selection.StoreSet.Contains(code) {
+				ranges = append(ranges, scope.Ranges...)
+			}
+		}
+		parts = v.appendUnverifiedParts(parts[:0], code, mergeRanges(ranges))
 		for _, days := range mergeRanges(parts) {
 			id := v.layout.Catalog.Stores[code].ID
 			entries = append(entries, model.StoreDays{Store: id, From: days.First.String(), To: days.Last.String()})
@@ -145,19 +151,18 @@ func (v *View) listUnverifiedDays(answers []Answer, unverified model.StoreSet) (
 	return entries
 }
 
-// appendUnverifiedParts appends the unverified days of a store in each range of the answers that select it.
-func (v *View) appendUnverifiedParts(parts []cell.DayRange, code chain.StoreCode, answers []Answer) []cell.DayRange {
+// appendUnverifiedParts appends the unverified days of a store in ranges.
+func (v *View) appendUnverifiedParts(
+	parts []cell.DayRange, code chain.StoreCode, ranges []cell.DayRange,
+) []cell.DayRange {
 	store := &v.layout.StoreLayouts[code]
 	storeIndex := int(store.IndexInShard)
 	caveats := findStoreEntries(v.statuses[store.Shard].gaps.caveats, caveatWidth, storeIndex, storeIndex+1)
-	for entry := range slices.Chunk(caveats, caveatWidth) {
-		days := getEntryDays(entry)
-		for index := 0; index < len(answers) && getCaveatKind(entry).IsUnverified(); index++ {
-			scope := &answers[index].Scope
-			for _, read := range scope.Ranges {
-				if days.Overlaps(read) && scope.Selection.StoreSet.Contains(code) {
-					parts = append(parts, cell.DayRange{First: max(days.First, read.First), Last: min(days.Last, read.Last)})
-				}
+	for _, read := range ranges {
+		for offset := 0; offset < len(caveats); offset += caveatWidth {
+			entry := caveats[offset:][:caveatWidth]
+			if days := getEntryDays(entry); days.Overlaps(read) && getCaveatKind(entry).IsUnverified() {
+				parts = append(parts, cell.DayRange{First: max(days.First, read.First), Last: min(days.Last, read.Last)})
 			}
 		}
 	}
