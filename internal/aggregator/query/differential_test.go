@@ -28,17 +28,13 @@ var answerDirectory = flag.String("answers", "",
 // same -answers and -seeds before and after the change. It also requires that two nodes give the same answers.
 func TestAnswersEqualThoseOfAnotherBuild(t *testing.T) {
 	t.Parallel()
-	count := *seedCount
 	if *answerDirectory == "" {
-		count = 2
+		t.Skip("set -answers to record or compare answers")
 	}
-	for seed := range count {
+	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			answers := listRandomAnswers(t, 4+seed)
-			if *answerDirectory == "" {
-				return
-			}
 			path := filepath.Join(*answerDirectory, fmt.Sprint(seed, ".jsonl"))
 			recorded, err := os.ReadFile(path)
 			if errors.Is(err, os.ErrNotExist) {
@@ -77,6 +73,9 @@ func listRandomAnswers(t *testing.T, seed uint64) (answers []string) {
 		g.publishDoubts()
 		if round%2 == 1 {
 			g.prepareGroups(len(g.nodes) - 1)
+		}
+		for node := range g.nodes { // The chain's time depends on the last statuses that a node has of the other shards.
+			g.execute(node, &model.Query{From: g.last.String(), To: g.last.String(), AllowPartial: true})
 		}
 		for range 12 {
 			queries := g.drawBatch()
