@@ -41,25 +41,34 @@ type Directory struct {
 	buildMemory   *semaphore.Weighted
 	maxBuildBytes int64
 	// builders holds weak pointers, because a pool would keep the buffers through a collection, and those are rare.
-	builders                sync.Pool
-	unsavedBytes            atomic.Int64
-	buildCount, damageCount prometheus.Counter
+	builders                           sync.Pool
+	unsavedBytes                       atomic.Int64
+	overlayBudgetBytes                 int
+	buildCount, damageCount, dropCount prometheus.Counter
 }
 
 // NewDirectory returns the sums that are stored in files. registerer may be nil.
 func NewDirectory(files vfs.Directory, logger *slog.Logger, registerer prometheus.Registerer) *Directory {
 	factory := promauto.With(registerer)
 	maxBuildBytes := debug.SetMemoryLimit(-1) / 4
-	return &Directory{
+	d := &Directory{
 		files: files, logger: logger, buildMemory: semaphore.NewWeighted(maxBuildBytes), maxBuildBytes: maxBuildBytes,
-		builders: sync.Pool{New: func() any { return new(weak.Pointer[builder]) }},
+		overlayBudgetBytes: int(min(debug.SetMemoryLimit(-1)/4, maxOverlayBudgetBytes)),
+		builders:           sync.Pool{New: func() any { return new(weak.Pointer[builder]) }},
 		buildCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "storesum_sums_builds_total", Help: "Files of sums that were built from storage.",
 		}),
 		damageCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "storesum_sums_damage_total", Help: "Files of sums that failed a checksum in a read, and were rebuilt.",
 		}),
+		dropCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "storesum_sums_overlay_drops_total", Help: "Overlays that exceeded their budget, so that reads had to wait.",
+		}),
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "storesum_sums_overlay_bytes", Help: "The heap of the changes that no file of sums includes yet.",
+	}, func() float64 { return float64(d.CountOverlayBytes()) })
+	return d
 }
 
 // GetShard returns the sums of a shard.

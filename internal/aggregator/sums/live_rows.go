@@ -13,14 +13,26 @@ type liveRow struct {
 	columns *Columns
 }
 
-// addToSet adds change to one row of an element of liveDay.sets, which it replaces with a copy.
-func (e *overlayEditor) addToSet(rows *[]liveRow, set int, change rowChange) {
-	*rows = growCopy(*rows, max(len(*rows), set+1))
+// addToSet adds change to one row of an element of liveDay.sets, which it replaces with a copy. It returns the growth
+// of the heap.
+func (e *overlayEditor) addToSet(rows *[]liveRow, set int, change rowChange) (addedBytes int) {
+	oldRows := *rows
+	*rows = growCopy(oldRows, max(len(oldRows), set+1))
 	r := &(*rows)[set]
+	addedBytes = countArrayBytes(*rows) - countArrayBytes(oldRows) - r.countBytes()
 	if r.columns != nil && r.columns != e.schema.Columns || len(r.pending) == maxPendingChanges {
 		*r = e.encodeRow(r)
 	}
 	r.columns, r.pending = e.schema.Columns, append(r.pending, change)
+	return addedBytes + r.countBytes()
+}
+
+func (r *liveRow) countBytes() int {
+	byteCount := countArrayBytes(r.pages.data) + countArrayBytes(r.pending)
+	for _, change := range r.pending {
+		byteCount += countArrayBytes(change)
+	}
+	return byteCount
 }
 
 // encodeRow returns old in the current columns, without pending changes.

@@ -3,6 +3,7 @@ package sums
 import (
 	"slices"
 	"sync/atomic"
+	"unsafe"
 )
 
 // changedRow holds one publication's changes of a store, ascending by column. It is immutable.
@@ -40,8 +41,12 @@ func extendLiveStores(logs []liveStores, schema *Schema) []liveStores {
 	})
 }
 
-// appendRow appends a store's changes, whose columns ascend.
-func (l *liveStores) appendRow(store int, entries rowChange) {
+// An array of byColumn grows by minColumnGrowth entries, plus at most maxColumnGrowth times its length. That keeps the
+// heap in proportion to the changes, also on a day that only a few stores change.
+const minColumnGrowth, maxColumnGrowth = 4, 3
+
+// appendRow appends a store's changes, whose columns ascend, and returns the growth of the heap.
+func (l *liveStores) appendRow(store int, entries rowChange) (addedBytes int) {
 	isShared := true
 	for _, entry := range entries {
 		column := entry.key >> 1
@@ -51,7 +56,10 @@ func (l *liveStores) appendRow(store int, entries rowChange) {
 				l.byColumn, isShared = slices.Clone(l.byColumn), false
 			}
 			// This leaves room for a row of each store, at the column's rate so far.
-			l.byColumn[column] = growCopy(l.byColumn[column], length+8+max(length/2, length*len(l.lastRows)/max(l.rowCount, 1)))
+			growth := min(max(length/2, length*len(l.lastRows)/max(l.rowCount, 1)), maxColumnGrowth*length)
+			addedBytes -= countArrayBytes(l.byColumn[column])
+			l.byColumn[column] = growCopy(l.byColumn[column], length+minColumnGrowth+growth)
+			addedBytes += countArrayBytes(l.byColumn[column])
 		}
 		entry.key = uint32(2*store) | entry.key&1
 		l.byColumn[column][length] = entry
@@ -59,6 +67,7 @@ func (l *liveStores) appendRow(store int, entries rowChange) {
 	}
 	l.lastRows[store].Store(&changedRow{entries, l.findLastRow(store), l.rowCount})
 	l.rowCount, l.entryCount = l.rowCount+1, l.entryCount+len(entries)
+	return addedBytes + countArrayBytes(entries) + int(unsafe.Sizeof(changedRow{}))
 }
 
 func (l *liveStores) findLastRow(store int) *changedRow {

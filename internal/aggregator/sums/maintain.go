@@ -18,6 +18,9 @@ const (
 	// That waits until the shard has had no change for idleDuration, or until the weight is urgentFactor times as large.
 	idleDuration = 3 * time.Second
 	urgentFactor = 4
+	// A quiet shard's period also gets one once its overlay is larger than its base and than minRebuiltOverlayBytes. A
+	// build takes time in proportion to its base, so the changes have paid for it.
+	minRebuiltOverlayBytes = 256 << 10
 )
 
 // SetDetailDays names the days that unfinished days are usually compared with. Their bases get every store's sums by
@@ -53,7 +56,9 @@ type Task struct {
 	IsBlocking bool
 	// IsDeferred means that the work is not due until the shard has been quiet for idleDuration.
 	IsDeferred bool
-	Run        func() error
+	// OverlayBytes is the heap that the work releases.
+	OverlayBytes int
+	Run          func() error
 }
 
 // ListTasks returns the work that the current snapshot needs.
@@ -61,13 +66,16 @@ func (s *Shard) ListTasks(now time.Time) (tasks []Task) {
 	s.mutex.Lock()
 	snapshot, isQuiet := s.snapshot.Load(), now.Sub(s.changeTime) > idleDuration
 	s.mutex.Unlock()
+	needsHeap := s.directory.exceedsQuarters(rebuildQuarters)
 	for _, p := range snapshot.periods {
-		task, isDone := Task{First: p.first, Run: func() error { return s.replaceBase(p.first) }}, p.base.isDone.Load()
+		task := Task{First: p.first, OverlayBytes: p.overlayBytes, Run: func() error { return s.replaceBase(p.first) }}
+		isDone := p.base.isDone.Load()
 		switch b := p.base.getIfBuilt(); {
 		case !isDone:
 			task.IsBlocking, task.Run = true, func() error { _, err := p.base.get(); return err }
 		case b == nil:
 			task.IsBlocking = true
+		case needsHeap && p.overlayBytes > 0:
 		default:
 			isNeeded, isUrgent := snapshot.needsNewBase(p, b)
 			if !isNeeded {
@@ -97,7 +105,8 @@ func (s *Snapshot) needsNewBase(p *period, b *base) (isNeeded, isUrgent bool) {
 	hasOtherDetails := (expected.days&^b.DetailDays)&b.StoredDays != 0 ||
 		expected.days == 0 && b.DetailDays&b.StoredDays != 0 ||
 		expected.hasClassHours != b.HasClassHours && b.StoredDays != 0
-	isNeeded = weight > maxWeight || isUnsaved || hasOtherDetails || listExpiredDays(s.Cells, p.first) != b.ExpiredDays
+	isLarge := weight > maxWeight || p.overlayBytes > max(b.countSectionBytes(), minRebuiltOverlayBytes)
+	isNeeded = isLarge || isUnsaved || hasOtherDetails || listExpiredDays(s.Cells, p.first) != b.ExpiredDays
 	return isNeeded, weight > urgentFactor*maxWeight
 }
 

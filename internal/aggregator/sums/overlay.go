@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/storage"
@@ -15,6 +16,19 @@ import (
 type overlayDay struct {
 	corrections []correction
 	live        *liveDay // Nil if there are only corrections.
+}
+
+// countFixedBytes returns the heap of o apart from the sums in its live rows.
+func (o *overlayDay) countFixedBytes() int {
+	byteCount := countArrayBytes(o.corrections)
+	if o.live != nil {
+		byteCount += int(unsafe.Sizeof(*o.live))
+		for index := range o.live.storeLogs {
+			log := &o.live.storeLogs[index]
+			byteCount += countArrayBytes(log.byColumn) + countArrayBytes(log.columnLengths) + countArrayBytes(log.lastRows)
+		}
+	}
+	return byteCount
 }
 
 // correction is a change of the refunds of one existing cell. Late returns reach every day of the correction window in
@@ -90,6 +104,8 @@ type overlayEditor struct {
 func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.StoreChange) error {
 	overlay := &p.days[day-p.first]
 	p.changedDays |= 1 << (day - p.first)
+	p.overlayBytes -= overlay.countFixedBytes()
+	defer func() { p.overlayBytes += overlay.countFixedBytes() }()
 	var others []storage.StoreChange
 	for _, change := range changes {
 		count, isAppended := len(overlay.corrections), false
@@ -209,8 +225,8 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 		columns.addExcludedSales(storeRow, e.newBreakdown, 1)
 	}
 	change := e.compressRow(storeRow)
-	e.addToSet(&live.sets[wholeDay], set, change)
-	live.storeLogs[len(live.storeLogs)-1].appendRow(store, change)
+	p.overlayBytes += e.addToSet(&live.sets[wholeDay], set, change)
+	p.overlayBytes += live.storeLogs[len(live.storeLogs)-1].appendRow(store, change)
 	live.stores = live.stores.copyWith(store, true)
 	live.occupied.addStore(store, occupied)
 	live.hasSales = live.hasSales.copyWith(store, hasAnySales)
@@ -220,7 +236,7 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 		}
 		columns.finishColumns(slotRow, e.changedColumns)
 		change := e.logRow(store, day, slot, slotRow)
-		e.addToSet(&live.sets[slot], set, change)
+		p.overlayBytes += e.addToSet(&live.sets[slot], set, change)
 		for index := range change {
 			remainder := &storeRow[change[index].getColumn()]
 			change[index].addTo(remainder, -1)

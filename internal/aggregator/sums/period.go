@@ -15,6 +15,8 @@ type period struct {
 	base        *lazyBase
 	days        [PeriodDays]overlayDay
 	changedDays daySet // Those with an overlay.
+	// overlayBytes is the heap behind days, at most.
+	overlayBytes int
 	// hasUnknownProducts is baseHeader.HasUnknownProducts for the overlay.
 	hasUnknownProducts bool
 }

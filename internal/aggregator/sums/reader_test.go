@@ -135,10 +135,13 @@ func (f *fixture) checkReads(count int) {
 
 // TestReadsMatchTheCells uses more stores than a word of a Bitmap has, and adds some across the next word's start.
 func TestReadsMatchTheCells(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, seed, 126)
+			if seed == 3 {
+				f.shard.directory.overlayBudgetBytes = 200 << 10 // Most rounds then drop an overlay.
+			}
 			if seed == 0 {
 				f.advance() // The whole history then arrives as an overlay.
 			}

@@ -38,7 +38,9 @@ type Snapshot struct {
 	log *changeLog
 	// periods has each period with cells, ascending.
 	periods []*period
-	states  timeline
+	// overlayBytes is the sum of that of periods.
+	overlayBytes int
+	states       timeline
 	// hidden has the stores whose cells are in the sums, but which Cells does not show. Reads leave them out.
 	hidden Bitmap
 	// prepared is nil or valid before preparedEnd, which is 0 if it is nil.
@@ -133,6 +135,7 @@ type SnapshotSource func() (*storage.ShardSnapshot, *Schema)
 // Advance moves the sums to the result of source, which it calls under a lock so that they never move back. It builds
 // no base. isRecovering says that the node is not answering queries.
 func (s *Shard) Advance(source SnapshotSource, isRecovering bool) *Snapshot {
+	defer s.directory.dropExcessOverlays()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	cells, schema := source()
@@ -174,6 +177,10 @@ func (s *Shard) Advance(source SnapshotSource, isRecovering bool) *Snapshot {
 
 // publish makes next the current snapshot. The caller holds the mutex.
 func (s *Shard) publish(next *Snapshot) {
+	next.overlayBytes = 0
+	for _, p := range next.periods {
+		next.overlayBytes += p.overlayBytes
+	}
 	next.finishChanges(next.findPreparedEnd())
 	next.advanceLeftOutCorrections(s.snapshot.Load())
 	s.snapshot.Store(next)
