@@ -69,6 +69,9 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 
 - [Column codec and scan kernels](decisions/column-codec.md)
 - [One file system layer](decisions/one-file-system.md)
+- [One budget for all overlays](decisions/overlay-budget.md)
+- [Shares of the page cache, and readahead](decisions/page-cache-shares.md)
+- [Ready means full speed](decisions/readiness-at-full-speed.md)
 - [Prepared sums that last through a storm](decisions/prepared-sums.md)
 - [Sums for a whole replica group](decisions/group-sums.md)
 - [Upgrading a directory in mid-quarantine](decisions/quarantine-migration.md)

@@ -16,6 +16,7 @@ type peerHealth struct {
 
 // updatePeerHealth runs under Node.mutex.
 func (n *Node) updatePeerHealth() {
+	n.core.SetBuildingSums(n.isBuildingSums())
 	n.isSlow.Store(n.core.IsSlow())
 	links := n.active.Load().links
 	n.core.VisitPeers(func(health replica.PeerHealth) (isInUse bool) {
@@ -26,8 +27,8 @@ func (n *Node) updatePeerHealth() {
 	})
 }
 
-// IsSlow reports whether the aggregator nodeID, which may be this one, is recovering, lacks a quorum or is much slower
-// than the other replicas of its shards.
+// IsSlow reports whether the aggregator nodeID, which may be this one, is recovering or building sums, lacks a
+// quorum, or is much slower than the other replicas of its shards.
 func (n *Node) IsSlow(nodeID string) bool {
 	if link := n.active.Load().links[nodeID]; link != nil {
 		return link.isSlow.Load()

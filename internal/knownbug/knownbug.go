@@ -52,7 +52,7 @@ func requireSymptom(t *testing.T, testName, symptomPattern string) error {
 	command.Env = append(os.Environ(), childTestVariable+"="+testName)
 	output, err := command.CombinedOutput()
 	if err == nil {
-		return fmt.Errorf("%s passes: remove its ExpectFailure and its row in README.md", testName)
+		return fmt.Errorf("%s passes: remove its ExpectFailure and its row in docs/known-issues.md", testName)
 	}
 	if !regexp.MustCompile(symptomPattern).Match(output) {
 		return fmt.Errorf("%s fails without symptom %q: %w\n%s", testName, symptomPattern, err, output)

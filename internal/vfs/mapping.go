@@ -40,7 +40,24 @@ func Prefetch(mapping []byte, start, end int) {
 func KeepCached(mapping []byte, start, end int) {
 	mapping = mapping[start-start%os.Getpagesize() : end]
 	_ = unix.Madvise(mapping, unix.MADV_NORMAL) // Only a hint.
-	adviseHugePages(mapping)
+	adviseHugePages(mapping, true)
+	touchPages(mapping)
+}
+
+// Load is KeepCached for a mapping that keeps its MADV_RANDOM, so that each evicted page is read again by itself.
+func Load(mapping []byte, start, end int) {
+	Prefetch(mapping, start, end)
+	touchPages(mapping[start:end])
+}
+
+// DisableReadahead undoes the advice of KeepCached, under which one page fault can read megabytes.
+func DisableReadahead(mapping []byte, start, end int) {
+	mapping = mapping[start-start%os.Getpagesize() : end]
+	_ = unix.Madvise(mapping, unix.MADV_RANDOM) // Only a hint.
+	adviseHugePages(mapping, false)
+}
+
+func touchPages(mapping []byte) {
 	// The read that needs a damaged page reports it.
 	_ = CatchFault(func() error {
 		var sum byte

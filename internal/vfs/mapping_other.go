@@ -2,4 +2,4 @@
 
 package vfs
 
-func adviseHugePages([]byte) {}
+func adviseHugePages([]byte, bool) {}

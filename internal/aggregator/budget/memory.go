@@ -11,12 +11,22 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// MemoryShares divides the memory that the process may use.
-type MemoryShares struct {
-	// HeapBytes is the Go runtime's limit.
-	HeapBytes int
-	// PageCacheBytes is for the mapped sums. What remains is for the cells of the correction window, and for the system.
-	PageCacheBytes int
+// MemoryShares divides the memory that the process may use. The zero value has no page cache.
+type MemoryShares struct{ totalBytes int }
+
+// GetPageCacheBytes returns how many bytes of files the node may keep in the page cache: what remains beside the Go
+// runtime at its next collection, and a tenth of the memory for the system and for reads of other files.
+func (m MemoryShares) GetPageCacheBytes() int {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+		{Name: "/memory/classes/metadata/other:bytes"}, {Name: "/memory/classes/metadata/mspan/inuse:bytes"},
+	}
+	metrics.Read(samples)
+	runtimeBytes := 0
+	for _, sample := range samples {
+		runtimeBytes += int(min(sample.Value.Uint64(), uint64(m.totalBytes)))
+	}
+	return max(0, m.totalBytes-m.totalBytes/10-runtimeBytes)
 }
 
 // LimitMemory gives the Go runtime half of the memory of the process's cgroup, or of the machine if that has no limit.
@@ -38,7 +48,7 @@ func LimitMemory() (MemoryShares, error) {
 		heapHeadroomBytes = min(max(minHeapHeadroomBytes, total/8), maxHeapHeadroomBytes)
 		keepHeapHeadroom(0)
 	}
-	return MemoryShares{HeapBytes: int(debug.SetMemoryLimit(-1)), PageCacheBytes: int(total / 100 * 65)}, nil
+	return MemoryShares{int(total)}, nil
 }
 
 const minHeapHeadroomBytes, maxHeapHeadroomBytes = 640 << 20, 3 << 30

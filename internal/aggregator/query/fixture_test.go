@@ -153,7 +153,7 @@ func (c *testCluster) newCoordinator(node Node) *Coordinator {
 	guardedFiles := testDirectory{files, &c.sumsGuard}
 	directory := sums.NewDirectory(guardedFiles, slog.New(slog.DiscardHandler), c.registries[node.GetID()])
 	coordinator := NewCoordinator(node, Options{
-		Budget: budget.New(4, nil), Sums: directory, GetTime: getTime, MaxCachedSumBytes: math.MaxInt,
+		Budget: budget.New(4, nil), Sums: directory, GetTime: getTime, GetCacheBytes: func() int { return math.MaxInt },
 	})
 	c.coordinators[node.GetID()] = coordinator
 	return coordinator

@@ -15,6 +15,7 @@ type metrics struct {
 	duration, barrierDuration prometheus.Histogram
 	scanDuration              *prometheus.HistogramVec
 	refusals                  *prometheus.CounterVec
+	cachedSumLimit            prometheus.Gauge
 	pendingSums, sumBytes     prometheus.Gauge
 	hedges, failovers         prometheus.Counter
 }
@@ -43,6 +44,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Files of sums that this node has yet to build or replace."))),
 		sumBytes: factory.NewGauge(prometheus.GaugeOpts(describeCounter("rollup_bytes",
 			"Size of the mapped files of sums."))),
+		cachedSumLimit: factory.NewGauge(prometheus.GaugeOpts(describeCounter("rollup_cache_bytes",
+			"The page cache that the heap and the cells leave for the files of sums."))),
 		hedges: factory.NewCounter(describeCounter("hedges_total",
 			"Sub-queries also sent to another replica because the first was slow.")),
 		failovers: factory.NewCounter(describeCounter("failovers_total",

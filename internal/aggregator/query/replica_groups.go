@@ -86,6 +86,8 @@ func (c *Coordinator) buildGroup(ctx context.Context, l *revisionState, g *repli
 	isUsable := func(old replicaGroup) bool { return slices.Equal(old.shards, g.shards) && !old.IsOutdated() }
 	if slices.ContainsFunc(c.getGroups(), isUsable) {
 		class = budget.Bulk
+	} else {
+		c.router.isBuildingSums.Store(true)
 	}
 	if err == nil {
 		err = runTasks(ctx, tasks, class, max(1, cores.GetCount()/2))

@@ -32,6 +32,8 @@ type delayState struct {
 	quorumRoundTrip time.Duration
 	// cannotAnswer means that the node is recovering, or has no responsive quorum.
 	cannotAnswer bool
+	// isBuildingSums is the argument of the last SetBuildingSums.
+	isBuildingSums bool
 }
 
 // findQuorumDelay returns the least delay within which members of candidates are a quorum, or unknownDelay. This node
@@ -79,7 +81,9 @@ func (n *Node) updateDelay(now time.Duration) {
 }
 
 // IsSlow reports whether another aggregator would probably answer a query much sooner.
-func (n *Node) IsSlow() bool { return n.cannotAnswer || n.detector.IsSlow(n.GetTime()) }
+func (n *Node) IsSlow() bool {
+	return n.cannotAnswer || n.isBuildingSums || n.detector.IsSlow(n.GetTime())
+}
 
 // getAllowedRoundTrip returns what the timeouts for p add for its distance. Writes do not wait for a peer that is much
 // farther away than a quorum.

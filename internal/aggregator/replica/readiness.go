@@ -30,6 +30,9 @@ func (n *Node) ConfirmReadiness(done func(isConfirmed bool)) {
 	n.readinessChecks = append(n.readinessChecks, readinessCheck{n.GetTime(), n.nextProbeID, countResult})
 }
 
+// SetBuildingSums makes the node slow while isBuilding is set, so that peers and clients send their queries to others.
+func (n *Node) SetBuildingSums(isBuilding bool) { n.isBuildingSums = isBuilding }
+
 func (n *Node) advanceReadinessChecks() {
 	n.readinessChecks = slices.DeleteFunc(n.readinessChecks, func(check readinessCheck) bool {
 		n.requestReplies(check.minProbeID)

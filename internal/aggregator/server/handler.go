@@ -3,7 +3,6 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -37,7 +36,7 @@ type Node interface {
 	GetConflicts() *replica.Conflicts
 	GetRestoredStores() replica.RestoredStores
 	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
-	ConfirmReadiness() bool
+	CheckReadiness() error
 	IsPeerResponsive(nodeID string) bool
 	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)
 }
@@ -85,7 +84,7 @@ type route struct {
 // NewHandler returns the handler of every path on an aggregator's HTTP address.
 func NewHandler(config Config) http.Handler {
 	h := &handler{Config: config, metrics: registerMetrics(config)}
-	mux := httpapi.NewMux(h.checkReady, config.Registry)
+	mux := httpapi.NewMux(h.Node.CheckReadiness, config.Registry)
 	hasPreflight := map[string]bool{}
 	for _, route := range h.listRoutes() {
 		if route.permission == permitOperator {
@@ -169,14 +168,6 @@ func servePreflight(writer http.ResponseWriter, _ *http.Request) {
 	writer.Header().Set("Access-Control-Allow-Methods", "OPTIONS")
 	writer.Header().Set("Access-Control-Max-Age", "7200")
 	writer.WriteHeader(http.StatusNoContent)
-}
-
-func (h *handler) checkReady() error {
-	if !h.Node.ConfirmReadiness() {
-		return fmt.Errorf("aggregator %s has not caught up with its peers, or has no quorum; GET /v1/status lists its shards",
-			h.Node.GetID())
-	}
-	return nil
 }
 
 func (h *handler) serveStatus(writer http.ResponseWriter, _ *http.Request) error {

@@ -12,14 +12,22 @@ import (
 const (
 	correctionCacheDelay    = time.Second // After a start, so that recovery has the disk first.
 	correctionCacheInterval = 30 * time.Second
-	// maxCorrectionCacheBytes holds 30 days of 2,400 stores with every category in every hour.
-	maxCorrectionCacheBytes int64 = 4 << 30
+	// Those days take at most the page cache over correctionCacheDivisor.
+	correctionCacheDivisor = 3
 )
+
+// GetSpareCacheBytes returns the part of Options.GetPageCacheBytes that the correction window leaves.
+func (db *DB) GetSpareCacheBytes() int {
+	return db.getPageCacheBytes() - int(db.cachedBytes.Load())
+}
 
 // runCorrectionCache keeps the days of the correction window in the page cache until Close.
 func (db *DB) runCorrectionCache() {
+	if db.getPageCacheBytes == nil {
+		return
+	}
 	for delay := correctionCacheDelay; sleep(db.context, delay) == nil; delay = correctionCacheInterval {
-		db.cacheOpenDays(maxCorrectionCacheBytes)
+		db.cacheOpenDays(int64(db.getPageCacheBytes() / correctionCacheDivisor))
 	}
 }
 
@@ -27,12 +35,14 @@ func (db *DB) runCorrectionCache() {
 func (db *DB) cacheOpenDays(maxBytes int64) {
 	policy := db.getMergePolicy()
 	day := policy.firstCurrentDay + 2 // A store's business date may lead the UTC date by a day.
-	for ; day >= policy.firstOpenDay && maxBytes > 0 && db.context.Err() == nil; day-- {
+	var byteCount int64
+	for ; day >= policy.firstOpenDay && byteCount < maxBytes && db.context.Err() == nil; day-- {
 		for _, s := range db.listShards() {
-			maxBytes -= int64(s.snapshot.Load().KeepCached(cell.DayRange{First: day, Last: day}))
+			byteCount += int64(s.snapshot.Load().KeepCached(cell.DayRange{First: day, Last: day}))
 		}
 	}
 	db.firstCachedDay.Store(int32(day + 1))
+	db.cachedBytes.Store(byteCount)
 }
 
 // prefetchUncachedDays starts to read the store's other days that delta changes, all at once.

@@ -33,6 +33,8 @@ type Options struct {
 	OnDamage func(stores []chain.StoreCode)
 	// GetTime is the wall clock, which decides retention. The default is time.Now.
 	GetTime func() time.Time
+	// GetPageCacheBytes returns the node's share of the page cache. Without it, no cells are read in advance.
+	GetPageCacheBytes func() int
 	// DisableWorkers is for simulations and tests: no background work runs, the caller calls Checkpoint and Scrub, and
 	// file operations happen in a reproducible order.
 	DisableWorkers bool
@@ -94,8 +96,10 @@ type DB struct {
 	// checkpointedBytes is the WAL sequence number that the last checkpoint covers.
 	checkpointedBytes atomic.Int64
 	lastSegmentID     atomic.Uint64
+	getPageCacheBytes func() int
 	// firstCachedDay is the first cell.Day that runCorrectionCache has read.
 	firstCachedDay atomic.Int32
+	cachedBytes    atomic.Int64 // The size of the days from firstCachedDay on.
 	// savedExclusionCount is of the last state that SaveReplicaState accepted. Its calls do not overlap.
 	savedExclusionCount int
 	// lostStores lists the stores that may have lost records in this start, until a replica state is saved.
@@ -137,6 +141,7 @@ func OpenDirectory(root vfs.Directory, options Options) (*DB, error) {
 	db := &DB{
 		directory:         directory,
 		getTime:           options.GetTime,
+		getPageCacheBytes: options.GetPageCacheBytes,
 		hasWorkers:        !options.DisableWorkers,
 		limits:            options.Limits.withDefaults(len(options.Catalog.Stores)),
 		onDamage:          options.OnDamage,

@@ -276,7 +276,7 @@ func TestCorrectionCacheTakesTheNewestDaysThatFit(t *testing.T) {
 	h.populate(2)
 	requireNoError(t, h.db.Checkpoint())
 	firstOpenDay := testLastDay - 1 - cell.Day(h.catalog.CorrectionWindowDays)
-	for maxBytes, expected := range map[int64]cell.Day{1: testLastDay, maxCorrectionCacheBytes: firstOpenDay} {
+	for maxBytes, expected := range map[int64]cell.Day{1: testLastDay, 1 << 30: firstOpenDay} {
 		h.db.cacheOpenDays(maxBytes)
 		if first := cell.Day(h.db.firstCachedDay.Load()); first != expected {
 			t.Errorf("%d bytes cache the days from %s, expected %s", maxBytes, first, expected)

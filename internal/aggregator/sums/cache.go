@@ -57,11 +57,19 @@ func KeepCached(snapshots []*Snapshot, maxBytes int, isForced bool) (byteCount i
 			isForced = c.section == mainSection && !c.base.isCached.Swap(true) || isForced
 		}
 	}
-	for index := fittingCount - 1; index >= 0 && isForced; index-- {
+	for index := len(sections) - 1; index >= 0 && isForced; index-- {
 		b := sections[index].base
 		data := b.sections[sections[index].section].data
 		start := cap(b.mapping) - cap(data)
-		vfs.KeepCached(b.mapping, start, start+len(data))
+		// While some sections do not fit, their reads evict pages of all, and readahead would multiply each miss.
+		if fittingCount == len(sections) {
+			vfs.KeepCached(b.mapping, start, start+len(data))
+		} else {
+			vfs.DisableReadahead(b.mapping, start, start+len(data))
+			if index < fittingCount {
+				vfs.Load(b.mapping, start, start+len(data))
+			}
+		}
 		runtime.KeepAlive(b)
 	}
 	return byteCount

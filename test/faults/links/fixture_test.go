@@ -47,6 +47,7 @@ type fixture struct {
 	directory string
 	listeners map[string]*bufconn.Listener // By sync address.
 	nodes     [aggregatorCount]*aggregator.Node
+	sums      [aggregatorCount]fakeSums
 	// signed holds the results of signCatalog.
 	signed []*signed.Snapshot
 }
@@ -156,6 +157,7 @@ func (f *fixture) startAggregator(index int, dial transport.DialFunc) {
 	})
 	f.requireNoError(err)
 	f.nodes[index] = node
+	node.SetSums(&f.sums[index])
 	f.workers.Go(func() {
 		node.Run(f.ctx, f.listeners[formatAddress(index)], nil)
 		if err := node.Close(); err != nil {
