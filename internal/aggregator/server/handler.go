@@ -84,7 +84,7 @@ type route struct {
 // NewHandler returns the handler of every path on an aggregator's HTTP address.
 func NewHandler(config Config) http.Handler {
 	h := &handler{Config: config, metrics: registerMetrics(config)}
-	mux := httpapi.NewMux(h.Node.CheckReadiness, config.Registry)
+	mux := httpapi.NewMux(func() error { return h.Node.CheckReadiness() }, config.Registry)
 	hasPreflight := map[string]bool{}
 	for _, route := range h.listRoutes() {
 		if route.permission == permitOperator {
