@@ -87,7 +87,7 @@ func (c *Coordinator) buildGroup(ctx context.Context, l *revisionState, g *repli
 	if slices.ContainsFunc(c.getGroups(), isUsable) {
 		class = budget.Bulk
 	} else {
-		c.router.isBuildingSums.Store(true)
+		defer c.router.isBuildingSums.Store(c.router.isBuildingSums.Swap(true))
 	}
 	if err == nil {
 		err = runTasks(ctx, tasks, class, max(1, cores.GetCount()/2))
