@@ -9,11 +9,13 @@ import (
 	"github.com/storesum/storesum/internal/tools/shaper"
 )
 
-type fakeSums struct{ isBuilding atomic.Bool }
+type fakeSums struct{ isBuilding, isOverlayFull atomic.Bool }
 
 func (*fakeSums) AdvanceSums() {}
 
 func (s *fakeSums) IsBuildingSums() bool { return s.isBuilding.Load() }
+
+func (s *fakeSums) IsOverlayFull() bool { return s.isOverlayFull.Load() }
 
 // startBuilding starts all aggregators, of which those at indexes are building their sums.
 func (f *fixture) startBuilding(remoteLink *link, indexes ...int) {
