@@ -64,7 +64,7 @@ func TestOverlaysPassEachMeasureAndStayWithinTheirBudget(t *testing.T) {
 		isDue := func(task Task) bool { return !task.IsDeferred && task.OverlayBytes > 0 }
 		hasDueTasks := slices.ContainsFunc(f.shard.ListTasks(f.shard.changeTime), isDue)
 		if d.CountOverlayBytes() > d.overlayBudgetBytes || d.IsOverlayFull() && !hasDueTasks {
-			t.Fatalf("overlays take %d of %d bytes, and hasDueTasks=%t", d.CountOverlayBytes(), d.overlayBudgetBytes, hasDueTasks)
+			t.Fatalf("overlays take %d bytes, and hasDueTasks=%t", d.CountOverlayBytes(), hasDueTasks)
 		}
 		hadDueTasks, wasFull = hadDueTasks || hasDueTasks && !d.IsOverlayFull(), wasFull || d.IsOverlayFull()
 	})

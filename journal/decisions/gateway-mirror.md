@@ -1,0 +1,57 @@
+# The gateway's mirror, and who may confirm
+
+## Problem
+
+A standby reconstructs its store from central cells, the lanes' replays and a string in each outbox. Every fact needs its own carrier and merge rule, and each fix has caused new bugs.
+The gateway writes only through `vfs.Directory`, and its directory is crash-consistent. If the standby repeats those writes in order, a takeover is a restart after a power loss.
+
+This entry covers the two parts without a transport: `vfs/mirror` and `gateway/pairing`. No program uses them yet.
+
+## The mirror
+
+| Question | Options | Choice |
+|---|---|---|
+| How an operation names its file | Handle ids; the current name | The name. The source follows renames of open files, and the receiver has no state but a sequence number. A write to an unlinked file is not sent. |
+| A lost reply | Repeat the batch, with deduplication; end the stream | End it. A full copy is about 56 MB on a LAN, and one path then serves every failure. |
+| The standby during a new copy | Overwrite its files; two directories and a pointer; staged files and a manifest | The manifest. Overwriting leaves no usable copy while the aggregators may still count on one. A pointer would move every existing directory. |
+| Copying beside live writes | Stop the gateway; copy twice; interleave | Interleave. All files are created at the stream's start, and each chunk of 256 KiB is read and queued under the lock that orders the writes. One chunk is in flight at a time. |
+| Waiting for the standby | In each `Sync`; once before a reply | Once, in `Flush`. Both disks sync at the same time. |
+| A failed change at the source | End the stream for each | A partial write is mirrored as far as it went, so a full disk needs no new copy. Any other failure ends the stream, since its effect is unknown. |
+
+`TestGatewayOpensACutAtEveryMirroredOperation` opens a real gateway on the standby's disk before each of its writes, after a kill and after a power loss. Each has the confirmed batches, or one more.
+
+## The protocol
+
+The first design had the aggregators keep a `mirror_session` in each summary, which an exclusion sets to 0. **That field is unnecessary.** An exclusion is a version that the peer's directory lacks, and a claim already tells a gateway whether the newest version is in its history.
+The same check also recognizes a machine's own exclusion after a lost ack or a crash. So the central formats do not change, and the active machine and the standby follow one rule.
+
+That design also did not say how two machines pair again without the aggregators, which they must after a restart in an offline store. Each directory now has a position, and the later one is copied. Four details came from working through old disks and lost replies:
+
+| Rule | Without it |
+|---|---|
+| The generation rises only after the peer has accepted the offer. | An old disk that merely tries would outrank the current one next time. |
+| The sender stops being alone before the installation, not at its ack. | It confirms a sale that the installed copy lacks, and the peer then excludes it. |
+| The term rises at the claim, before the ack. | The peer can copy over an exclusion that the aggregators have saved. That loses nothing, but neither machine can then sync without an adoption. |
+| Each paired commit increments a count, which needs no sync. | A standby on a snapshot of the same generation can win the tie, and overwrite confirmed sales. |
+
+## The exhaustive check
+
+`TestNoInterleavingLosesAWriteOrFoldsTwice` runs the real `Member` with late and lost messages, restarts, pushes that reach a minority, and lost counts.
+
+| Bounds | States | Result |
+|---|---|---|
+| 2 writes, 3 epochs, 2 generations | 904,567 | No confirmed write lost, no second fold |
+| The same with one rollback of either disk to any earlier state, and announced releases (`-large`) | 6,534,791 | Likewise, unless the old disk decided without hearing its peer, or had the only copy |
+
+Ten planted bugs are each caught. My first search kept whole states, and took over two minutes and gigabytes. Confirming as early as possible cut the first row from 3.1 million states.
+
+Not covered: liveness beyond one reachable takeover, an empty disk, a restore of the aggregators, and a snapshot of a running machine's memory. The last can tie with its standby and overwrite one commit.
+One case is known to cost an adoption: an exclusion on a minority of replicas can surface after its writer's directory was overwritten, if no later push has superseded it.
+
+## To connect it
+
+- The transport authenticates and encrypts each batch under the pair's key, and carries the offer, its acceptance and a new stream id. With a timeout under 1 s, `Flush` fails within 2 s.
+- `Record` needs a file in the mirrored directory. An upgraded directory starts with its epoch as the term. Only the one that was active may be alone.
+- The saved catalog is outside `vfs.Directory`. The running mark and the log's mark hold creation times, which differ in a copy, so a mirrored directory must not count as a restored one.
+- A standby should look at the newest version before it claims, since a claim makes the other machine claim again.
+- `mirror.Recover` precedes every open.
