@@ -77,7 +77,7 @@ func TestGatewayOpensACutAtEveryMirroredOperation(t *testing.T) {
 		successor, err := openGateway(memfs.New(cut.files))
 		requireNoError(t, err)
 		cents := requireValue(successor.GetTotals()).Recorded.SalesCents
-		minCents := cut.confirmedBatchCount*batchSaleCount*saleCents
+		minCents := cut.confirmedBatchCount * batchSaleCount * saleCents
 		if cents != minCents && cents != minCents+batchSaleCount*saleCents {
 			t.Errorf("image %d has %d cents, expected %d or one batch more", index, cents, minCents)
 		}
