@@ -226,6 +226,6 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 		return e.state.Quarantine == nil || isDeleted && !e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].contains(day)
 	})
 	e.state.VerifiedDays = nil
-	e.postponeDeletion()
+	e.noteLossTime()
 	return e.markReversibleDays(cell.DayRange{First: revisableSince, Last: revisableSince})
 }

@@ -1,13 +1,12 @@
 package gateway
 
-// A day's control totals show neither the refunds by which an import changes it from later days, nor its currency.
+// A day's control totals do not show the refunds by which an import changes it from later days.
 
 import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
-	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -31,31 +30,10 @@ type importState struct {
 	UnmatchedRefundDays daySet `json:"unmatched_refund_days,omitempty"`
 	// RefundTimes has, for those days, the ascending Unix times of the imports' returns and voids.
 	RefundTimes map[cell.Day][]int64 `json:"refund_times,omitempty"`
-	// CurrencyDays has the days imported in each currency while the chain file named none.
+	// CurrencyDays has the days that were imported or posted in each currency while the chain file named none.
 	CurrencyDays map[string]daySet `json:"currency_days,omitempty"`
 	// AssertedTotals has the fields of each day's control totals that no till has stated.
 	AssertedTotals map[cell.Day]ControlTotals `json:"asserted_totals,omitempty"`
-}
-
-func (s *importState) addCurrencyDays(currencies []string, days daySet) {
-	if s.CurrencyDays == nil {
-		s.CurrencyDays = map[string]daySet{}
-	}
-	for _, currency := range currencies {
-		joined := slices.Clone(days)
-		joined.addAll(s.CurrencyDays[currency])
-		s.CurrencyDays[currency] = joined
-	}
-}
-
-// listUnconfirmedCurrencyDays returns the imported days whose amounts may not be added to those of other stores.
-func (e *engine) listUnconfirmedCurrencyDays() (days daySet) {
-	for currency, imported := range e.state.CurrencyDays {
-		if e.catalog.Currency == "" || !mapping.CanBeSameCurrency(currency, e.catalog.Currency) {
-			days.addAll(imported)
-		}
-	}
-	return days
 }
 
 // watchRevisedDays makes noteRevisedDays follow the refunds that an import of days has at refundTimes.

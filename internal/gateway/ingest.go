@@ -230,6 +230,7 @@ func (e *engine) ingestLine(
 	line *pos.Line, prepared preparedLine, idSuffix string, hasDerivedID bool, added *link.Record, arrived *arrival,
 ) (*link.Record, error) {
 	line.CheckCurrency(e.catalog.Currency)
+	e.notePostedCurrency(line)
 	if err := e.markSplitReceipt(line); err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func (e *engine) flagPossiblyLost(days daySet) error {
 	for day := range days.iterateDays {
 		e.state.Recovery.MarkUnproven(day)
 	}
-	e.postponeDeletion()
+	e.noteLossTime()
 	return e.refreshCaveats()
 }
 

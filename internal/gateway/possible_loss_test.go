@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/tools/simulate"
@@ -80,5 +81,32 @@ func TestLoweredWindowHidesNoLostVoidOfAnEarlierReturn(t *testing.T) {
 	s.tradeDays(13, 17)
 	if dayCount := s.GetSummary().LongerWindowDays; dayCount != 0 {
 		t.Errorf("longer_window_days is %d after the return has expired, expected 0", dayCount)
+	}
+}
+
+// The old disk's downtime keeps the days of the returns open, so it holds back what the lost versions had.
+func TestSaleDayStaysUnverifiedWhileARefundFromBeforeALossIsPending(t *testing.T) {
+	s := newLaneStore(t)
+	s.tradeInBothLanes(9 * time.Hour)
+	s.reportUntil(oneDay+8*time.Hour, s.a, s.b)
+	s.syncAsNewProcess()
+	backup, oldDisk := s.central, s.disk.CopyFiles()
+	s.a.lines = append(s.a.lines, newReturn("return", s.a.lines[0].ID, oneDay+9*time.Hour, 100))
+	for day := oneDay; day <= 3*oneDay; day += oneDay {
+		s.tradeInBothLanes(day + 9*time.Hour)
+	}
+	s.syncAsNewProcess()
+	s.central, s.epoch = backup, s.epoch+crdt.RestoreMargin
+	s.replaceDisk(oldDisk)
+	s.syncAsNewProcess()
+	for hour := time.Duration(12); hour < 24; hour++ {
+		s.reportUntil(3*oneDay+hour*time.Hour, s.a, s.b)
+		s.syncAsNewProcess()
+		if refunded := s.sumCentral(cell.ViewPartition).RefundCents; s.isFlagged(0) != (refunded == 0) {
+			t.Fatalf("at %d:00 the refunds are %d cents, and the status is %+v", hour, refunded, s.GetStatus())
+		}
+	}
+	if s.isFlagged(0) {
+		t.Error("day 0 is still flagged")
 	}
 }

@@ -41,6 +41,8 @@ type recovery struct {
 	// IsLogApplied is set once the adoption has applied the log. ArrivalCount counts the balance's transactions since.
 	IsLogApplied bool  `json:"is_log_applied,omitempty"`
 	ArrivalCount int64 `json:"arrival_count,omitempty"`
+	// LossTime is when this disk last learned that another may have released more, in Unix seconds.
+	LossTime int64 `json:"loss_time,omitempty"`
 	// RetainUntil, in Unix seconds, keeps the originals of the refunds that a replay may bring.
 	RetainUntil int64 `json:"retain_until,omitempty"`
 	// Archived has the sales and the refunds paid of each day that had lost raw data to retention before an adoption.
@@ -312,8 +314,10 @@ func (e *engine) markReversibleDays(returnDays cell.DayRange) error {
 	return nil
 }
 
-func (e *engine) postponeDeletion() {
-	e.state.Recovery.RetainUntil = e.clock.readTime().getLatest().Add(e.getWindow()).Unix()
+// noteLossTime also postpones the deletion of the originals that a replay needs.
+func (e *engine) noteLossTime() {
+	current, now := &e.state.Recovery, e.clock.readTime().getLatest()
+	current.LossTime, current.RetainUntil = now.Unix(), now.Add(e.getWindow()).Unix()
 }
 
 // getFirstRevisableDay returns the first date of a transaction that is accepted, other than as history, from unixTime.
@@ -323,7 +327,9 @@ func (e *engine) getFirstRevisableDay(unixTime int64) cell.Day {
 
 func (e *engine) listRecoveryCaveats() (entries []caveatDays) {
 	var unverifiedDays daySet
-	for _, day := range append(e.state.Recovery.ListUnverifiedDays(), e.listRefundsOfMissingSales()...) {
+	// A version that the aggregators have lost can have had a refund that this disk still holds back.
+	refundedDays := e.buffer.ListRefundedDays(time.Unix(e.state.Recovery.LossTime, 0))
+	for _, day := range slices.Concat(e.state.Recovery.ListUnverifiedDays(), e.listRefundsOfMissingSales(), refundedDays) {
 		unverifiedDays.add(day, day)
 	}
 	for kind, days := range map[wire.Caveat_Kind]daySet{

@@ -68,6 +68,8 @@ type rejectedChanges struct {
 	Conflicts []conflictTime `json:"conflicts,omitempty"`
 	// WithheldDays belongs to logWithheldDays.
 	WithheldDays daySet `json:"withheld_days,omitempty"`
+	// CurrencyDays belongs to notePostedCurrency.
+	CurrencyDays map[string]daySet `json:"currency_days,omitempty"`
 	// Unlisted belongs to logUnlistedDays.
 	Unlisted unlistedDays `json:"unlisted,omitzero"`
 }
@@ -330,6 +332,9 @@ func (e *engine) replayChanges(payload []byte, precedesCheckpoint bool) error {
 	l.removeSequences(changes.Resolved)
 	if !precedesCheckpoint {
 		e.loggedWithholding.addAll(changes.WithheldDays)
+		for currency, days := range changes.CurrencyDays {
+			e.state.addCurrencyDays([]string{currency}, days)
+		}
 	}
 	return nil
 }

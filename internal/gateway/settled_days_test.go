@@ -49,7 +49,7 @@ func takeOverAfterResolvedRejection(t *testing.T, edit func(*chain.Catalog), has
 	sale.Currency = "EUR"
 	s.reviseCatalog(edit)
 	s.sendThrough(s.a, sale)
-	s.reviseCatalog(func(catalog *chain.Catalog) { catalog.Stores, catalog.Currency = correct.Stores, "" })
+	s.reviseCatalog(func(catalog *chain.Catalog) { catalog.Stores, catalog.Currency = correct.Stores, "EUR" })
 	s.sendThrough(s.a, newSale("again", 2*oneDay+10*time.Hour, 500))
 	_, err := s.ResolveRejections([]string{"rejected"})
 	s.requireNoError(err)

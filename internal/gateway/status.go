@@ -97,7 +97,7 @@ func (g *Gateway) GetStatus() Status {
 	if e := g.engine; e != nil {
 		status.RejectedCount = len(e.rejected.Entries)
 		status.QuarantinedCount = e.state.Recovery.ArrivalCount
-		for _, days := range e.listUnconfirmedCurrencyDays() {
+		for _, days := range e.listUnconfirmedCurrencyDays().intersect(status.Unverified) {
 			status.Unverifiable = append(status.Unverifiable, Gap{days, "unconfirmed_currency"})
 		}
 		for _, days := range e.state.listUnlinkedDays() {

@@ -45,15 +45,20 @@ func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	days := slices.Clone(e.state.UnverifiedDays)
 	days.removeAll(e.state.VerifiedDays)
 	days.removeAll(e.state.Lanes.CoveredDays.subtract(e.listOutsideDays()).subtract(e.state.Lanes.UnexpectedDays))
-	days.addAll(e.listUnconfirmedCurrencyDays())
 	if !slices.Equal(days, e.state.UnverifiedDays) {
 		e.state.UnverifiedDays, e.needsCheckpoint = days, true
 	}
 	days = slices.Clone(days)
-	days.addAll(slices.Concat(e.state.Lanes.AnnouncedDays,
+	days.addAll(slices.Concat(e.state.Lanes.AnnouncedDays, e.listCurrencyFlags(),
 		e.listRevisedDays(), e.state.listUnlinkedDays(), e.listWatchedFlags()))
 	if len(days) == 0 {
 		return nil
 	}
 	return []caveatDays{{privacy.Caveat{Kind: wire.Caveat_UNVERIFIED, IsUnconditional: true}, days}}
+}
+
+// mayShowTrade reports whether a flag that follows from any transaction of day may leave. Until the day has ended or
+// has cells, it would give the hour of the first basket.
+func (e *engine) mayShowTrade(day cell.Day) bool {
+	return day < e.getDay(e.builder.releasedThrough) || e.cells.HasDay(day)
 }

@@ -127,9 +127,8 @@ func (e *engine) isVerifiedByTills(day cell.Day) bool {
 // needsTotals reports whether day, one of watchedState.Days, is unverified in this release. The chain file's closure
 // stands for the totals of a day without transactions, on which no till prints any.
 func (e *engine) needsTotals(day cell.Day) bool {
-	// Without lanes, the flag of the current day would give the hour of its first basket.
-	isPublic := day < e.getDay(e.builder.releasedThrough) || e.cells.HasDay(day) || e.hasLanes(day) &&
-		e.store.IsTradingDay(day) && day == e.getDay(e.builder.releasedThrough)
+	isPublic := e.mayShowTrade(day) ||
+		e.hasLanes(day) && e.store.IsTradingDay(day) && day == e.getDay(e.builder.releasedThrough)
 	mayHaveTraded := e.state.Activity[day] != nil || e.store.IsTradingDay(day) && e.builder.recordingSince != 0 &&
 		day >= e.getDay(e.builder.recordingSince)
 	return isPublic && mayHaveTraded && !e.isVerifiedByTills(day) && !e.wasExactWithoutTotals(day)

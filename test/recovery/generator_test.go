@@ -64,6 +64,18 @@ func newGenerator(seed uint64) *generator {
 	return g
 }
 
+// generateHistory returns the whole history of seed.
+func generateHistory(seed uint64) history {
+	g := newGenerator(seed)
+	g.generateUntil(totalDayCount * oneDay)
+	for _, days := range []*daySet{&g.currencyDays, &g.closureDays} {
+		if first := g.random.IntN(faultDayCount); g.drawEvent(0.25) {
+			*days = newDaySet(first, first+g.random.IntN(2))
+		}
+	}
+	return g.history
+}
+
 func (g *tills) pickDuration(limit time.Duration) time.Duration {
 	return time.Duration(1+g.random.Int64N(int64(limit/time.Minute))) * time.Minute
 }

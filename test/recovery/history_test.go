@@ -153,4 +153,8 @@ type history struct {
 	hasDailyCloses bool
 	// hasCountsOnly leaves the amounts out of the control totals.
 	hasCountsOnly bool
+	// currencyDays have transactions that name a currency, which the chain file names only at the end.
+	currencyDays daySet
+	// closureDays are closures in the chain file, on which the store trades all the same.
+	closureDays daySet
 }

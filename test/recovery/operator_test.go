@@ -47,6 +47,9 @@ func (r *runner) sendBatch(transactions []*transaction, options batchOptions) {
 			line.Err, r.malformed = errors.New(`"units" is not an integer`), append(r.malformed, t)
 		} else {
 			line.ShopperID, line.Items = t.Shopper, t.Lines
+			if r.currencyDays.contains(getDay(t.Time)) {
+				line.Currency = currency
+			}
 		}
 	}
 	report := requireValue(r.gateway.Ingest(lines, options.isHistory))

@@ -135,3 +135,13 @@ func checkFlags(v *version, affectedDays, reversibleDays daySet) error {
 	}
 	return nil
 }
+
+// checkCurrencies checks that no day with sales in a currency that the chain does not name is exact.
+func checkCurrencies(v *version, currencyDays daySet) error {
+	for _, day := range currencyDays.listDays() {
+		if v.days[day].sales != (amount{}) && v.isExact(v.extendToGroups(newDaySet(day, day))) {
+			return newViolation("exact_in_unnamed_currency", "day %d: %s", day, v.formatCoverage())
+		}
+	}
+	return nil
+}

@@ -34,7 +34,7 @@ func listSeeds(count int) []uint64 {
 
 func TestRandomHistoriesKeepEveryProperty(t *testing.T) {
 	runSeeds(t, listSeeds(*seedCount), func(seed uint64) (map[string]int, error) {
-		r := newRunner(newGenerator(seed).generateUntil(totalDayCount*oneDay), nil)
+		r := newRunner(generateHistory(seed), nil)
 		return r.counters, r.runHistory()
 	}, reportFailure)
 }
@@ -71,7 +71,7 @@ func runSeeds(
 }
 
 func reportFailure(t *testing.T, seed uint64, err error) {
-	h := newGenerator(seed).generateUntil(totalDayCount * oneDay)
+	h := generateHistory(seed)
 	if *shrinks {
 		h = shrinkHistory(h, getProperty(err))
 	}

@@ -27,6 +27,7 @@ const (
 	// idleTimeout is below the 24 hours without a transaction after which a release is forced, since an old disk brings
 	// back its own idle time.
 	idleTimeout = 12 * time.Hour
+	currency    = "EUR"
 )
 
 var getCatalog = sync.OnceValue(func() *chain.Catalog {
@@ -78,11 +79,13 @@ func catchFailure(run func()) (err error) {
 type runner struct {
 	history
 	operator
-	now      time.Duration
-	disk     *memfs.Directory
-	gateway  *gateway.Gateway
-	protocol *uplink.Protocol
-	central  central
+	now time.Duration
+	// storeCatalog has the history's closures.
+	storeCatalog *chain.Catalog
+	disk         *memfs.Directory
+	gateway      *gateway.Gateway
+	protocol     *uplink.Protocol
+	central      central
 	// reconnectTime is the end of the current disconnection from the central tier.
 	reconnectTime time.Duration
 	snapshots     []snapshot
@@ -110,7 +113,12 @@ type runner struct {
 }
 
 func newRunner(h history, trace io.Writer) *runner {
-	return &runner{history: h, trace: trace, counters: map[string]int{}, latest: readVersion(crdt.State{}),
+	catalog := getCatalog().Clone()
+	for _, day := range h.closureDays.listDays() {
+		catalog.Stores[0].Closures = append(catalog.Stores[0].Closures, cell.DayRange{First: toDate(day), Last: toDate(day)})
+	}
+	return &runner{history: h, storeCatalog: catalog, affectedDays: h.currencyDays,
+		trace: trace, counters: map[string]int{}, latest: readVersion(crdt.State{}),
 		journalLengths: []int{0}, oracles: map[int]*oracle{}, operator: operator{sentTotals: map[int]string{}}}
 }
 
@@ -131,7 +139,7 @@ func (r *runner) writeTrace(format string, arguments ...any) {
 
 func (r *runner) startGateway(files map[string][]byte, isRebuild bool) {
 	r.disk = memfs.New(files)
-	r.gateway = requireValue(gateway.Open(gateway.Config{Directory: r.disk, Catalog: getCatalog(),
+	r.gateway = requireValue(gateway.Open(gateway.Config{Directory: r.disk, Catalog: r.storeCatalog,
 		ManualTime: startTime.Add(r.now), Rebuild: isRebuild, Logger: slog.New(slog.DiscardHandler)}))
 	r.hasEarlyRestart = r.hasEarlyRestart || r.gateway.GetSummary().GetDigest() == 0
 	r.startCount++
@@ -248,6 +256,9 @@ func (r *runner) checkVersion(current *version) {
 		}
 	}
 	requireNoError(cmp.Or(totalsError, checkSums(current), checkFlags(current, r.affectedDays, r.reversibleDays)))
+	if r.storeCatalog.Currency == "" {
+		requireNoError(checkCurrencies(current, r.currencyDays))
+	}
 	if !r.isPrivacyExempt && current.summary.Digest != previous.summary.GetDigest() {
 		requireNoError(checkPrivacy(previous, current, r.journal, r.adoptedDays))
 	}
@@ -264,6 +275,11 @@ func (r *runner) finishHistory() {
 	// The tills' clocks may be ahead, and the operator needs a connection for the replay.
 	lastDay := getDay(max(r.now+time.Hour, r.reconnectTime, r.replayTime) + maxStepInterval)
 	r.advanceClock(time.Duration(lastDay+1)*oneDay + time.Hour)
+	if r.currencyDays != 0 {
+		r.storeCatalog = r.storeCatalog.Clone()
+		r.storeCatalog.Currency, r.storeCatalog.Revision = currency, r.storeCatalog.Revision+1
+		requireNoError(r.gateway.SetCatalog(r.storeCatalog))
+	}
 	r.settleStore()
 	r.syncCentral()
 	if slices.ContainsFunc(r.latest.cells, func(c cell.Cell) bool { return c.View == cell.ViewBreakdownIn }) {

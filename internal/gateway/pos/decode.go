@@ -131,7 +131,7 @@ func (d *lineDecoder) requireString() []byte {
 	return content
 }
 
-// readCurrency accepts any value, since a chain without a currency ignores the field. One that is not a string becomes
+// readCurrency accepts any value, since a chain without a currency rejects none. One that is not a string becomes
 // the ISO 4217 code for no currency.
 func (d *lineDecoder) readCurrency() string {
 	if code, isString := d.readString(); isString {
