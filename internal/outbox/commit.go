@@ -12,8 +12,8 @@ import (
 // maxTailBytes bounds the committed entries that stay in memory for receivers that are up to date.
 const maxTailBytes = 256 << 10
 
-// Commit makes everything durable that was staged before the call. If the disk has space only for the entries, it
-// returns ErrFull, and the rest stays staged.
+// Commit makes everything durable that was staged before the call. What a full disk refuses stays staged, and the
+// error is ErrFull. That includes entries only on a copy-on-write file system, since their space is allocated.
 func (o *Outbox) Commit() error {
 	o.logMutex.Lock()
 	defer o.logMutex.Unlock()
@@ -43,10 +43,13 @@ func (o *Outbox) CommitBefore(sequence uint64) error {
 		default:
 			o.isCommitting = true
 			o.mutex.Unlock()
-			_ = o.Commit() // An error is in o.failure.
+			err := o.Commit()
 			o.mutex.Lock()
 			o.isCommitting = false
 			o.commitEnded.Broadcast()
+			if err != nil && o.committedSequence < sequence {
+				return err
+			}
 		}
 	}
 	return nil
@@ -77,10 +80,9 @@ func (o *Outbox) commitStaged(shouldRoll bool) error {
 		switch {
 		case o.GetStatus().Failure != nil, !vfs.IsFull(err):
 			return o.setFailure(err)
-		case entryCount == 0:
+		case entryCount == 0 || !o.freeDiskSpace(0):
+			// A receiver may have the staged entries, so they keep their sequence numbers for the next commit.
 			return fmt.Errorf("%w: %w", ErrFull, err)
-		case !o.freeDiskSpace(0):
-			return o.setFailure(err) // A receiver may have the staged entries, so their sequence numbers cannot be reused.
 		}
 	}
 }

@@ -204,9 +204,13 @@ func (o *Outbox) deleteWhile(shouldDelete func(latest time.Time) bool) (isDelete
 	deleted := deletion{o.state.Start, o.state.DeletedBefore}
 	o.mutex.Unlock()
 	// The header is durable first, so that the next Open does not take the deletion for damage.
-	if isDeleted {
-		if err := overwriteHeader(o.config.Directory, o.cipher, deleted); err != nil {
-			return true, o.setFailure(err)
+	if isDeleted || o.isHeaderOutdated {
+		err := overwriteHeader(o.config.Directory, o.cipher, deleted)
+		o.isHeaderOutdated = err != nil
+		if vfs.IsFull(err) { // A copy-on-write file system needs space for an overwrite.
+			return isDeleted, fmt.Errorf("%w: %w", ErrFull, err)
+		} else if err != nil {
+			return isDeleted, o.setFailure(err)
 		}
 	}
 	// On Windows, a program that reads a segment prevents its removal. The next call tries again.

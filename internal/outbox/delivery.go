@@ -4,6 +4,7 @@ package outbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -92,6 +93,9 @@ func (s *Sender) buildHeader(previous lane.Reply) (header lane.Header, entries [
 		return header, nil, err
 	}
 	header.First, entries, err = s.outbox.Read(header.First)
+	if err == nil && s.config.GetReplication == nil {
+		entries, err = s.keepDurableEntries(header.First, entries)
+	}
 	if err == nil {
 		incarnation, err = s.outbox.UseIncarnation()
 	}
@@ -104,6 +108,16 @@ func (s *Sender) buildHeader(previous lane.Reply) (header lane.Header, entries [
 	count := lane.CountEncodable(header.Confirmations)
 	header.Confirmations = header.Confirmations[:count]
 	return header, entries[:count], err
+}
+
+// keepDurableEntries commits entries, which start at first, since a crash would otherwise look like a rollback. It drops
+// those that a full disk refuses, unless they are all.
+func (s *Sender) keepDurableEntries(first uint64, entries []Entry) ([]Entry, error) {
+	err := s.outbox.CommitBefore(first + uint64(len(entries)))
+	if committed := s.outbox.GetStatus().CommittedSequence; errors.Is(err, ErrFull) && committed > first {
+		return entries[:min(committed-first, uint64(len(entries)))], nil
+	}
+	return entries, err
 }
 
 // discardCoverage follows a cursor with lines of this lane that the outbox lacks, so that another gateway would not get
@@ -189,9 +203,6 @@ func (s *Sender) postEntries(
 ) (report Report, err error) {
 	end := header.First + uint64(len(entries))
 	body, err := s.encodeBody(entries)
-	if err == nil && s.config.GetReplication == nil {
-		err = s.outbox.CommitBefore(end) // Otherwise a crash would look like a rollback.
-	}
 	if err == nil {
 		report, err = s.postBatch(ctx, gateway, header, body)
 	}

@@ -61,7 +61,7 @@ type Outbox struct {
 	// checkedBeforeOpen is state.CheckedAt of the previous processes.
 	checkedBeforeOpen time.Time
 
-	// logMutex guards the next six fields. It is acquired before mutex, and is the only one held during I/O.
+	// logMutex guards the next seven fields. It is acquired before mutex, and is the only one held during I/O.
 	logMutex sync.Mutex
 	log      *txlog.Log
 	index    index
@@ -70,6 +70,8 @@ type Outbox struct {
 	refusals    refusalRun
 	refusalName string
 	isClosed    bool
+	// isHeaderOutdated is set while the header lacks the last deletion, whose segments must then stay.
+	isHeaderOutdated bool
 
 	mutex sync.Mutex
 	// state includes the staged changes.

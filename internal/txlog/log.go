@@ -31,8 +31,6 @@ const (
 	retainedBufferBytes = 2 * DefaultPaddingBytes
 )
 
-var errNeedsReopen = errors.New("the log could not undo a failed commit, and must be opened again")
-
 // Position is a byte offset in the concatenation of all segments. It is never reused for a committed record.
 type Position = int64
 
@@ -61,8 +59,8 @@ type Log struct {
 	allocated     Position // The end of the last segment's file.
 	// needsSegment is set when the next commit must start a new segment.
 	needsSegment bool
-	// needsReopen is set if the file may keep records of a failed commit, which a shorter commit would not overwrite.
-	needsReopen bool
+	// needsUndo is set if the file may keep records of a failed commit, which a shorter commit would not overwrite.
+	needsUndo bool
 	buffer      []byte // Records after committed. Commit sets their checksums.
 	readBuffer  []byte
 }
@@ -153,8 +151,9 @@ func (l *Log) Commit() error {
 	if len(l.buffer) == 0 {
 		return nil
 	}
-	if l.needsReopen {
-		return errNeedsReopen
+	if err := l.undoFailedCommit(); err != nil {
+		l.buffer = nil
+		return err
 	}
 	if l.needsSegment {
 		if err := l.Roll(); err != nil {
@@ -175,16 +174,25 @@ func (l *Log) Commit() error {
 		err = l.mark.writePosition(end)
 	}
 	if err != nil {
-		l.buffer, l.allocated = nil, l.committed
-		undoError := errors.Join(last.file.Truncate(l.committed-last.start), last.file.Sync())
-		l.needsReopen = undoError != nil
-		return errors.Join(err, undoError)
+		l.buffer, l.allocated, l.needsUndo = nil, l.committed, true
+		return errors.Join(err, l.undoFailedCommit())
 	}
 	l.committed, l.buffer = end, l.buffer[:0]
 	if cap(l.buffer) > retainedBufferBytes {
 		l.buffer = nil
 	}
 	return nil
+}
+
+// undoFailedCommit precedes each write. A full copy-on-write file system can refuse the undo until it has space again.
+func (l *Log) undoFailedCommit() error {
+	if !l.needsUndo {
+		return nil
+	}
+	last := l.segments[len(l.segments)-1]
+	err := errors.Join(last.file.Truncate(l.committed-last.start), last.file.Sync())
+	l.needsUndo = err != nil
+	return err
 }
 
 // GetAllocatedEnd returns the position up to which a commit overwrites allocated space.
@@ -194,6 +202,9 @@ func (l *Log) GetAllocatedEnd() Position { return l.allocated }
 func (l *Log) Allocate(end Position) error {
 	if end <= l.allocated {
 		return nil
+	}
+	if err := l.undoFailedCommit(); err != nil {
+		return err
 	}
 	last := l.segments[len(l.segments)-1]
 	size, err := last.file.GetSize()
@@ -210,8 +221,8 @@ func (l *Log) Allocate(end Position) error {
 
 // Roll starts a new segment, which receives the buffered records.
 func (l *Log) Roll() error {
-	if l.needsReopen {
-		return errNeedsReopen
+	if err := l.undoFailedCommit(); err != nil {
+		return err
 	}
 	l.needsSegment = true
 	if err := l.mark.allocateFile(l.committed); err != nil {

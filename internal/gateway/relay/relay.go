@@ -173,7 +173,10 @@ func (r *Relay) SaveBatch(body []byte) (reply IngestReply, err error) {
 		return reply, err
 	}
 	end := pending.first + uint64(len(lines))
-	if err := r.outbox.CommitBefore(end); err != nil {
+	if err := r.outbox.CommitBefore(end); errors.Is(err, outbox.ErrFull) {
+		r.outages.recordRefusal()
+		return reply, refusal.New(refusal.Unavailable, "%v", err)
+	} else if err != nil {
 		r.sender.Wake() // The sender ends the process, so that a restart reopens the log.
 		return reply, err
 	}
