@@ -205,11 +205,15 @@ func TestFailedRemovalOfASegmentIsRetried(t *testing.T) {
 	f.markDelivered()
 	f.now = f.now.Add(DefaultRetention + time.Hour)
 	f.requireSuccess(errors.Join(f.DeleteExpired(), f.appendLines("new")))
-	fileCount := len(f.disk.CopyFiles())
+	countSegments := func() int {
+		names, _ := f.disk.List() // A simulated disk always lists.
+		return len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log1-") }))
+	}
+	segmentCount := countSegments()
 	directory.isOpenElsewhere = false
 	f.requireSuccess(f.DeleteExpired())
 	f.requireLines("new")
-	if actual := len(f.disk.CopyFiles()); actual != fileCount-1 {
-		t.Errorf("the directory has %d files, expected %d", actual, fileCount-1)
+	if actual := countSegments(); actual != segmentCount-1 {
+		t.Errorf("the directory has %d segments, expected %d", actual, segmentCount-1)
 	}
 }

@@ -176,7 +176,7 @@ func (o *Outbox) recoverState(deleted deletion, lost []txlog.Range) error {
 // need have seen one. A tool that skips unchanged files still replaces the high-water mark.
 func (o *Outbox) detectCopy() error {
 	creationTime, err := o.log.GetCreationTime()
-	isOverwritten, markerError := o.hasLaterEndMarker()
+	isOverwritten, markerError := o.hasRestoredMarker()
 	if isOverwritten || o.state.CreationTime != 0 && creationTime != 0 && o.state.CreationTime != creationTime {
 		o.state.IsCopied = true
 	}

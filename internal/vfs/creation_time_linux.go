@@ -18,3 +18,5 @@ func (f osFile) GetCreationTime() (int64, error) {
 	}
 	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano(), nil
 }
+
+func (osFile) GetFileID() (uint64, error) { return 0, nil }

@@ -3,3 +3,5 @@
 package vfs
 
 func (osFile) GetCreationTime() (int64, error) { return 0, nil }
+
+func (osFile) GetFileID() (uint64, error) { return 0, nil }

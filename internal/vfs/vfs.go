@@ -33,6 +33,8 @@ type File interface {
 	// GetCreationTime returns Unix nanoseconds, or 0 if the file system has no such time. A copy of the file has another
 	// one, while a rename, a change of owner and a snapshot of the disk keep it.
 	GetCreationTime() (int64, error)
+	// GetFileID returns the file system's id of the file on Windows, where a copy can keep its creation time, and else 0.
+	GetFileID() (uint64, error)
 	Truncate(size int64) error
 	Sync() error
 	// Map maps the first size bytes read-only and without readahead. The mapping outlives Close, until unmap.

@@ -70,6 +70,8 @@ func (f *file) GetCreationTime() (int64, error) {
 	return f.disk.creationTime, nil
 }
 
+func (*file) GetFileID() (uint64, error) { return 0, nil }
+
 func (f *file) Truncate(size int64) error {
 	return f.disk.runWrite(func() error {
 		f.resizeContent(int(size))
