@@ -7,7 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/lane"
 )
 
-// maxSavedSpanCount lets the losses and the downtimes share one list in a claim of protocol version 1.
+// maxSavedSpanCount bounds each list of a Coverage, two of which can share one list of a claim.
 const maxSavedSpanCount = lane.MaxExceptCount / 2
 
 // Coverage is the time for which an outbox has every transaction of its lane. Its slices are never modified in place.

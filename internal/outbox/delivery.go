@@ -65,7 +65,7 @@ func (s *Sender) serveGateway(ctx context.Context, index int) {
 	}
 }
 
-// sendHandshake sends the secret only on demand, since a gateway of protocol version 1 refuses it.
+// sendHandshake sends the secret only on demand, so that a gateway of any version replies with that version.
 func (s *Sender) sendHandshake(ctx context.Context, gateway Gateway) (Report, error) {
 	report, err := s.postBatch(ctx, gateway, lane.Header{Lane: s.config.Lane}, nil)
 	if err != nil || report.Lane.Outbox != lane.HiddenOutbox {
@@ -110,8 +110,8 @@ func (s *Sender) buildHeader(previous lane.Reply) (header lane.Header, entries [
 	return header, entries[:count], err
 }
 
-// keepDurableEntries commits entries, which start at first, since a crash would otherwise look like a rollback. It drops
-// those that a full disk refuses, unless they are all.
+// keepDurableEntries commits entries, which start at first, since a crash would otherwise look like a rollback. It
+// drops those that a full disk refuses, unless they are all.
 func (s *Sender) keepDurableEntries(first uint64, entries []Entry) ([]Entry, error) {
 	err := s.outbox.CommitBefore(first + uint64(len(entries)))
 	if committed := s.outbox.GetStatus().CommittedSequence; errors.Is(err, ErrFull) && committed > first {
@@ -180,14 +180,11 @@ func (s *Sender) sendBatch(ctx context.Context, c *connection) (report Report, i
 			}
 		}
 	}
-	if previous.Version < lane.Version {
-		header = header.ConvertToVersion1()
-	}
 	report, err = s.postEntries(ctx, c.gateway, header, entries)
 	if err != nil {
 		return report, false, err
 	}
-	if header.Version >= lane.Version && report.Doubts != header.Doubts {
+	if report.Doubts != header.Doubts {
 		// The next batch follows at once, and tells the gateway that its doubts are durable.
 		isDrained, err = false, s.outbox.saveDoubts(header.Doubts, report.Doubts)
 	}
@@ -254,6 +251,8 @@ func (s *Sender) postBatch(
 	err = gateway.Call(ctx, http.MethodPost, "/v1/transactions?"+header.Encode().Encode(), body, &report)
 	if err != nil {
 		return report, err
+	} else if report.Version < lane.Version {
+		return report, errors.New("the gateway speaks lane protocol 1, as release 0.5.0 did; upgrade it to 0.6.0 or later")
 	}
 	return report, s.outbox.observeReply(report.Reply, sentAt)
 }

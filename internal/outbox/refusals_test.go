@@ -72,7 +72,7 @@ func TestNoClaimCoversARefusalUnlessTillsRetry(t *testing.T) {
 func newDeliveringFixture(t *testing.T, tillsRetry bool) (*fixture, *editedGateway) {
 	gateway := &editedGateway{edit: func(reply *lane.Reply) {
 		reply.Time, reply.Clock, reply.TillsRetry = time.Now(), lane.SystemClock, tillsRetry
-		reply.Version, reply.CorrectionWindowDays = lane.Version, 30
+		reply.CorrectionWindowDays = 30
 	}}
 	f := &fixture{t: t, now: time.Now()}
 	f.openFiles(nil)

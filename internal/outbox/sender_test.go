@@ -43,7 +43,7 @@ func (g *fakeGateway) Call(_ context.Context, _, path string, request, response 
 	if g.random != nil && g.random.IntN(3) == 0 {
 		return errors.New("the reply is dropped")
 	}
-	response.(*Report).Reply = lane.Reply{Lane: g.cursor.Position, ChainRevision: g.chainRevision}
+	response.(*Report).Reply = lane.Reply{Version: lane.Version, Lane: g.cursor.Position, ChainRevision: g.chainRevision}
 	return nil
 }
 

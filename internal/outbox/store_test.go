@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -119,7 +120,7 @@ func TestLaterTillsRetryCoversNoEarlierDowntime(t *testing.T) {
 func TestFlushSavesTheGatewaysDoubts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 0)
-		f.deliverTo(&editedGateway{edit: func(reply *lane.Reply) { reply.Version, reply.Doubts = lane.Version, "doubts" }})
+		f.deliverTo(&editedGateway{edit: func(reply *lane.Reply) { reply.Doubts = "doubts" }})
 		f.openFiles(f.disk.CopyAfterPowerLoss(nil))
 		header, _, err := NewSender(f.Outbox, SenderConfig{Lane: "1"}).buildHeader(lane.Reply{})
 		if err != nil || header.Doubts != "doubts" {
@@ -169,6 +170,17 @@ func TestCoverageThatStartsInTheFutureIsLowered(t *testing.T) {
 		}
 		if !gateway.cursor.Covers(start, start.Add(time.Hour)) {
 			t.Errorf("the cursor is %+v, expected to start at %s", gateway.cursor, start)
+		}
+	})
+}
+
+func TestGatewayOfProtocol1GetsNoLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, gateway := newFixture(t, 0), &editedGateway{edit: func(reply *lane.Reply) { reply.Version = 0 }}
+		f.requireSuccess(f.appendLines("a"))
+		err := flushOnce(f.Outbox, gateway)
+		if err == nil || !strings.Contains(err.Error(), "upgrade it to 0.6.0") || gateway.lines != nil {
+			t.Errorf("Flush returned %v, and the gateway has %q; expected a refusal and no line", err, gateway.lines)
 		}
 	})
 }

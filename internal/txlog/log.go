@@ -60,9 +60,9 @@ type Log struct {
 	// needsSegment is set when the next commit must start a new segment.
 	needsSegment bool
 	// needsUndo is set if the file may keep records of a failed commit, which a shorter commit would not overwrite.
-	needsUndo bool
-	buffer      []byte // Records after committed. Commit sets their checksums.
-	readBuffer  []byte
+	needsUndo  bool
+	buffer     []byte // Records after committed. Commit sets their checksums.
+	readBuffer []byte
 }
 
 // computeChecksum covers the record's length, payload and position, so that a record is valid only where it was

@@ -16,12 +16,10 @@ func (c *Config) computePeerProof() []byte {
 	return hash.Sum(nil)
 }
 
-// checkProof accepts a push without a proof only while the configured peer replies as version 1, which sends none.
 func (r *replicator) checkProof(request push) error {
-	r.mutex.Lock()
-	isPeerVersion1 := r.peerIncarnation != 0 && r.peerVersion < peerVersion
-	r.mutex.Unlock()
-	if len(request.Proof) == 0 && isPeerVersion1 || hmac.Equal(request.Proof, r.config.computePeerProof()) {
+	if len(request.Proof) == 0 {
+		return errOutdatedPeer
+	} else if hmac.Equal(request.Proof, r.config.computePeerProof()) {
 		return nil
 	}
 	return refusal.New(refusal.Unauthorized, "the push is not from a relay with this relay's admin.token; "+

@@ -28,3 +28,15 @@ func TestStolenRelayPushesNothingAfterTheAdminTokenIsReplaced(t *testing.T) {
 		requireTwoCopies(t, survivor, stolen)
 	})
 }
+
+func TestPeerOfVersion1GetsNoSale(t *testing.T) {
+	runPair(t, true, func(t *testing.T, current, outdated *machine) {
+		outdated.isVersion1.Store(true)
+		current.startRelay(current.killRelay())
+		time.Sleep(time.Second)
+		copyCount, status := current.saveSale(), current.relay.Load().GetStatus()
+		if copyCount != 1 || outdated.hasSale(current.sales[0]) || status.PeerError != errOutdatedPeer.Error() {
+			t.Errorf("the sale has %d copies, and the status is %+v; expected one and a refusal", copyCount, status)
+		}
+	})
+}

@@ -9,11 +9,14 @@ import (
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
+	"github.com/storesum/storesum/internal/refusal"
 )
 
-// peerVersion is the version of the relays' protocol. A relay of version 1 announces none. It refuses an entry with a
-// confirmation, and ignores the later fields.
+// peerVersion is the version of the relays' protocol. A relay of version 1 announces none, and sends no proof.
 const peerVersion = 2
+
+var errOutdatedPeer = refusal.New(refusal.Unauthorized,
+	"the peer speaks version 1 of the relays' protocol, as release 0.5.0 did; upgrade it to 0.6.0 or later")
 
 // push is the body of POST /v1/peer. Transactions only ever travel in requests, to the configured peer, so no endpoint
 // of a relay returns one.
@@ -29,7 +32,7 @@ type push struct {
 	Store               outbox.Store   `json:"store,omitzero"`
 	// LateConfirmations is set if they have changed since the receiver's last reply.
 	LateConfirmations map[uint64]outbox.LateConfirmation `json:"late_confirmations,omitempty"`
-	// IsEarly makes Entries one batch out of order. The push then has no other effect. Version 1 must not get one.
+	// IsEarly makes Entries one batch out of order. The push then has no other effect.
 	IsEarly bool `json:"is_early,omitempty"`
 	// ClosingDay, unless it is 0, asks for the delivery of that day's watched receipts, and for nothing else.
 	ClosingDay cell.Day `json:"closing_day,omitzero"`
@@ -57,12 +60,8 @@ type pushReply struct {
 	OutageTime time.Time   `json:"outage_time,omitzero"`
 }
 
-// listOutages returns the receiver's outages by both clocks, since either may be wrong. The sender's shows now. A relay
-// of version 1 counts as down until its start.
+// listOutages returns the receiver's outages by both clocks, since either may be wrong. The sender's shows now.
 func (p pushReply) listOutages(now time.Time) []lane.Span {
-	if p.Version < peerVersion {
-		return []lane.Span{{Through: now.Add(-p.Uptime).UnixMilli()}}
-	}
 	outages, offset := slices.Clone(p.Outages), now.Sub(p.OutageTime).Milliseconds()
 	for _, span := range p.Outages {
 		outages = append(outages, lane.Span{Since: span.Since + offset, Through: span.Through + offset})

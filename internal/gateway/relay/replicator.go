@@ -13,7 +13,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/relay/lease"
-	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -69,7 +68,6 @@ type replicator struct {
 	hasSeenPeer bool
 	// The peer's incarnation has the entries of peerVector, and durably all before replicatedSequence.
 	peerIncarnation    uint64
-	peerVersion        int
 	peerVector         outbox.Vector
 	replicatedSequence uint64
 	isPeerReconciled   bool
@@ -158,6 +156,8 @@ func (r *replicator) pushEntries(ctx context.Context) (isDrained bool, err error
 	if err := r.config.Peer.Call(ctx, http.MethodPost, PeerPath, body, &reply); err != nil {
 		r.observeFailure(sentAt, err)
 		return false, err
+	} else if reply.Version < peerVersion {
+		return false, errOutdatedPeer
 	}
 	if reply.Incarnation != request.ReceiverIncarnation {
 		end, isDrained, r.peerConfirmations = r.outbox.FindMissing(reply.Vector), false, nil
@@ -199,11 +199,6 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 	if late := r.outbox.GetLateConfirmations(); !maps.Equal(late, r.peerConfirmations) {
 		request.LateConfirmations = late
 	}
-	if r.peerVersion < peerVersion {
-		for index := range request.Entries {
-			request.Entries[index].Confirmation = lane.Confirmation{}
-		}
-	}
 	if isDrained && !r.isPeerReconciled {
 		evidence.Coverage = evidence.Coverage.TrimBefore(status.Since)
 		request.Recovery = &evidence
@@ -241,7 +236,7 @@ func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, i
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if reply.Incarnation != r.peerIncarnation {
-		r.peerIncarnation, r.peerVersion, r.peerVector = reply.Incarnation, reply.Version, outbox.Vector{}
+		r.peerIncarnation, r.peerVector = reply.Incarnation, outbox.Vector{}
 		maps.Copy(r.peerVector, reply.Vector)
 		r.singleCopySequence = r.outbox.GetStatus().NextSequence // The peer's disk may be empty.
 		isWitnessed := r.witness.HasEverything(time.Now().Add(-reply.Uptime)) ||

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,6 +35,8 @@ type machine struct {
 	isUnreachable atomic.Bool
 	// isRefusing is a firewall that refuses them.
 	isRefusing atomic.Bool
+	// isVersion1 removes the version from its replies.
+	isVersion1 atomic.Bool
 	sales      []sale
 	// A change of creationTime makes the next disk a file-level copy.
 	creationTime int64
@@ -60,6 +63,9 @@ func (m *machine) Call(ctx context.Context, _, _ string, request, response any) 
 	}
 	reply, err := relay.ReceivePush(request.([]byte))
 	body, _ := json.Marshal(reply)
+	if m.isVersion1.Load() {
+		body = bytes.Replace(body, []byte(`"version":2,`), nil, 1)
+	}
 	return errors.Join(err, json.Unmarshal(body, response))
 }
 

@@ -11,7 +11,7 @@ func (r *replicator) copyBatch(first, end uint64, timeout time.Duration) int {
 		Lane: r.config.Lane, Incarnation: r.outbox.GetIncarnation(), ReceiverIncarnation: r.peerIncarnation, IsEarly: true,
 		Proof: r.config.computePeerProof(),
 	}
-	hasBacklog := r.lastError == nil && r.peerVersion >= peerVersion && first >= r.replicatedSequence+minBacklogCount
+	hasBacklog := r.lastError == nil && first >= r.replicatedSequence+minBacklogCount
 	r.mutex.Unlock()
 	if !hasBacklog || first == end {
 		return r.waitForCopies(end, timeout)
