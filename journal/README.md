@@ -50,6 +50,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [The page's failover](decisions/page-failover.md)
 - [Rounding percentages once](decisions/page-percentages.md)
 - [Cutting the storm's cost between peers](decisions/peer-batching.md)
+- [Peers' calls and messages on batched frames](decisions/peer-frames.md)
 - [The query engine](decisions/query-engine.md)
 - [Routing, hedging and admission of queries](decisions/query-scheduling.md)
 - [Ranking stores by their sort key](decisions/ranking-by-key.md)
@@ -94,6 +95,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Keeping cores free for reads in a storm](decisions/ingest-slots.md)
 - [Mass reconnect](decisions/mass-reconnect.md)
 - [One protocol version, and only the previous release beside this one](decisions/protocol-version.md)
+- [Aggregators refuse those of 0.6.0, and gateways of 0.5.0](decisions/stop-all-upgrade.md)
 - [Recovery from a quorum, with five replicas](decisions/quorum-recovery.md)
 - [Resuming large transfers](decisions/resumable-transfers.md)
 - [Leaving a slow node](decisions/slow-nodes.md)

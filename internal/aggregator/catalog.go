@@ -96,17 +96,13 @@ func (n *Node) buildActiveCatalog(content register.Content) (*activeCatalog, err
 			active.links[aggregator.ID].closeRevokedConnections(active.revocations.Serials)
 			continue
 		}
-		link, err := n.openPeerLink(aggregator)
-		if err != nil {
-			return nil, fmt.Errorf("connect to aggregator %s: %w", aggregator.ID, err)
-		}
-		active.links[aggregator.ID] = link
+		active.links[aggregator.ID] = n.openPeerLink(aggregator)
 	}
 	return active, nil
 }
 
-func (n *Node) openPeerLink(peer chain.Aggregator) (link *peerLink, err error) {
-	link = &peerLink{id: peer.ID, serials: map[string]bool{}, errorLog: rate.Sometimes{Interval: peerErrorInterval}}
+func (n *Node) openPeerLink(peer chain.Aggregator) *peerLink {
+	link := &peerLink{id: peer.ID, serials: map[string]bool{}, errorLog: rate.Sometimes{Interval: peerErrorInterval}}
 	link.address.Store(&peer.SyncAddress)
 	dial := n.config.Dial
 	if dial == nil {
@@ -132,9 +128,9 @@ func (n *Node) openPeerLink(peer chain.Aggregator) (link *peerLink, err error) {
 		}
 		return err
 	}
-	link.Link, err = transport.NewLink(peer.SyncAddress, config, dialCurrentAddress,
+	link.Link = transport.NewLink(peer.SyncAddress, config, dialCurrentAddress,
 		func() { n.handleCatalogRequest(peer.ID) })
-	return link, err
+	return link
 }
 
 // computeQuorumDigest hashes only what defines the quorums, so that other edits leave them intact. It adds the

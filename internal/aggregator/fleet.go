@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/storesum/storesum/internal/aggregator/fleet"
 	"github.com/storesum/storesum/internal/transport"
@@ -11,22 +10,6 @@ import (
 
 // GetFleet returns the service for the stores' certificates and health.
 func (n *Node) GetFleet() *fleet.Service { return n.fleet }
-
-// CallFleetPeer implements fleet.Node.
-func (n *Node) CallFleetPeer(ctx context.Context, nodeID string, request *wire.FleetRequest) (*wire.FleetReply, error) {
-	link := n.active.Load().links[nodeID]
-	if link == nil {
-		return nil, fmt.Errorf("aggregator %s is not in the catalog", nodeID)
-	}
-	return link.CallFleet(ctx, request)
-}
-
-func (s *peerServer) CallFleet(ctx context.Context, request *wire.FleetRequest) (*wire.FleetReply, error) {
-	if s.node.active.Load().findLink(transport.GetIdentity(ctx)) == nil {
-		return nil, errRevoked
-	}
-	return s.node.fleet.HandleRequest(request)
-}
 
 func (s *syncServer) IssueCertificate(
 	ctx context.Context, request *wire.CertificateRequest,

@@ -63,7 +63,8 @@ func (n *Node) sendRegisterMessage(peerID string, message *wire.PeerMessage) {
 		priority = wire.PriorityBacklog
 	}
 	message.ChainRevision, message.HeaderDigest = active.catalog.Revision, active.headerDigest
-	link.Send(priority, message)
+	link.Queue(priority, message)
+	link.Flush()
 }
 
 // handleCatalogRequest ignores a request that precedes the first catalog. The peer repeats it.

@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"context"
-	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -28,18 +27,7 @@ func (n *Node) FetchRepairReport(
 	if nodeID == n.GetID() {
 		return n.buildRepairReport(ctx, request)
 	}
-	link := n.active.Load().links[nodeID]
-	if link == nil {
-		return nil, fmt.Errorf("aggregator %s is not in the catalog", nodeID)
-	}
-	return link.CallRepair(ctx, request)
-}
-
-func (s *peerServer) CallRepair(ctx context.Context, request *wire.RepairRequest) (*wire.RepairReport, error) {
-	if s.node.active.Load().findLink(transport.GetIdentity(ctx)) == nil {
-		return nil, errRevoked
-	}
-	return s.node.buildRepairReport(ctx, request)
+	return callMethod(ctx, n, nodeID, transport.MethodRepair, request, &wire.RepairReport{})
 }
 
 // buildRepairReport fails under another placement number than the request's.

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/storesum/storesum/internal/transport/rpc"
 )
 
 // newSinglePermit returns the AcquirePermitFunc of one permit without a lease, and the channel that holds it while
@@ -138,12 +140,9 @@ func TestFullQueueShedsAGatewayAtOnceAndAdmitsAPeer(t *testing.T) {
 		if !errors.Is(err, ErrHandshakeShed) || !errors.Is(<-serverErrors, ErrHandshakeShed) || time.Since(start) > 0 {
 			t.Errorf("the gateway got %v after %s, expected %v at once", err, time.Since(start), ErrHandshakeShed)
 		}
-		peer, err := newPeerClient("a:1", &tls.Config{ServerName: "a"}, dial)
-		if err != nil {
-			t.Fatal(err)
+		if DialPeer(t.Context(), rpc.NewConn(), TrafficLive, "a:1", &tls.Config{ServerName: "a"}, dial) == nil {
+			t.Error("the peer's handshake has succeeded without a certificate")
 		}
-		defer peer.Close()
-		peer.Connect()
 		if err := <-serverErrors; !errors.Is(err, errAdmitted) {
 			t.Errorf("the peer's handshake ended with %v, expected %v", err, errAdmitted)
 		}

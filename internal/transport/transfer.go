@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,10 +9,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/internal/transport/rpc"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 const (
+	maxQueuedMessages = 8192
+	// maxQueuedBytes admits one more message of any size while the queue holds less.
+	maxQueuedBytes = 128 << 20
 	// A fragment is a fraction of the window, so that a reset loses little, and a fast link needs few of them.
 	fragmentsPerWindow   = 6
 	maxPeerFragmentBytes = 512 << 10
@@ -50,7 +53,7 @@ type transferQueue struct {
 type transfer struct {
 	message  *wire.PeerMessage
 	size     int
-	queuedAt time.Time // Only in a transferQueue.
+	queuedAt time.Time
 }
 
 func newTransferQueue() *transferQueue {
@@ -104,15 +107,15 @@ func (q *transferQueue) getTransfer(id uint64) *transfer {
 	return q.messages[id-q.firstID]
 }
 
-// awaitTransfer returns the message with id, or nil once ctx ends.
-func (q *transferQueue) awaitTransfer(ctx context.Context, id uint64) *transfer {
-	for ctx.Err() == nil {
+// awaitTransfer returns the message with id, or nil once connection has ended.
+func (q *transferQueue) awaitTransfer(connection *rpc.Conn, id uint64) *transfer {
+	for connection.Err() == nil {
 		if next := q.getTransfer(id); next != nil {
 			return next
 		}
 		select {
 		case <-q.added:
-		case <-ctx.Done():
+		case <-connection.Done():
 		}
 	}
 	return nil
@@ -147,7 +150,7 @@ func (q *transferQueue) removeDelivered(progress *wire.Progress) (nextID uint64)
 	return q.firstID
 }
 
-// recordProgress ignores a repeated position, which each new stream reports. The caller holds mutex.
+// recordProgress ignores a repeated position, which each new connection reports. The caller holds mutex.
 func (q *transferQueue) recordProgress(progress *wire.Progress) {
 	if len(q.messages) == 0 {
 		q.waitingSince = time.Time{}
@@ -169,39 +172,40 @@ func (q *transferQueue) markUnreachable() {
 	q.isUnreachable = true
 }
 
-func (q *transferQueue) runStream(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient) error {
-	var progress *wire.Progress
-	stream, err := client.Transfer(ctx)
-	if err == nil {
-		progress, err = stream.Recv()
-	}
+// sendMessages returns once connection has ended.
+func (q *transferQueue) sendMessages(connection *rpc.Conn) {
+	progress := &wire.Progress{}
+	err := connection.Receive(progress)
 	if err != nil {
 		q.markUnreachable()
-		return err
+		return
 	}
-	sender := transferSender{stream: stream, reports: make(chan struct{}, maxUnconfirmedFragments)}
+	sender := transferSender{connection: connection, reports: make(chan struct{}, maxUnconfirmedFragments)}
 	firstID := q.removeDelivered(progress)
-	// A late report from this stream must not remove a message that the next stream is about to send.
+	// A late report from this connection must not remove a message that the next one is about to send.
 	var receiver sync.WaitGroup
 	defer receiver.Wait()
-	defer cancel()
 	receiver.Go(func() {
-		defer cancel()
-		for report, err := stream.Recv(); err == nil; report, err = stream.Recv() {
+		for {
+			report := &wire.Progress{}
+			if err := connection.Receive(report); err != nil {
+				connection.Close(err)
+				return
+			}
 			q.removeDelivered(report)
 			sendSignal(sender.reports)
 		}
 	})
 	for id := firstID; err == nil; id++ {
-		next := q.awaitTransfer(ctx, id)
+		next := q.awaitTransfer(connection, id)
 		if next == nil {
-			return ctx.Err()
+			return
 		}
 		err = withEncoding(next.message, next.size, func(content []byte) error {
-			return sender.sendMessage(ctx, &Outgoing{id: id, prefix: content}, progress)
+			return sender.sendMessage(&Outgoing{id: id, prefix: content}, progress)
 		})
 	}
-	return err
+	connection.Close(err)
 }
 
 func sendSignal(channel chan<- struct{}) {
@@ -213,20 +217,20 @@ func sendSignal(channel chan<- struct{}) {
 
 // transferSender sends fragments within a window. The receiver answers each with one report.
 type transferSender struct {
-	stream           wire.Peer_TransferClient
+	connection       *rpc.Conn
 	reports          chan struct{}
 	window           Window
 	unconfirmedSizes []int
 	unconfirmedBytes int
 }
 
-func (s *transferSender) sendMessage(ctx context.Context, message *Outgoing, progress *wire.Progress) error {
+func (s *transferSender) sendMessage(message *Outgoing, progress *wire.Progress) error {
 	for offset := message.GetResumeOffset(progress); offset < message.GetSize(); {
-		if err := s.awaitWindow(ctx); err != nil {
+		if err := s.awaitWindow(); err != nil {
 			return err
 		}
 		fragment := message.GetFragment(offset, min(s.window.GetSize()/fragmentsPerWindow, maxPeerFragmentBytes))
-		if err := s.stream.Send(fragment); err != nil {
+		if err := s.connection.Send(fragment); err != nil {
 			return err
 		}
 		s.unconfirmedSizes = append(s.unconfirmedSizes, len(fragment.Data))
@@ -236,15 +240,15 @@ func (s *transferSender) sendMessage(ctx context.Context, message *Outgoing, pro
 	return nil
 }
 
-func (s *transferSender) awaitWindow(ctx context.Context) error {
+func (s *transferSender) awaitWindow() error {
 	for len(s.unconfirmedSizes) > 0 {
 		isFull := s.unconfirmedBytes >= s.window.GetSize() || len(s.unconfirmedSizes) >= maxUnconfirmedFragments
 		if !isFull && len(s.reports) == 0 {
 			break
 		}
 		select {
-		case <-ctx.Done():
-			return ctx.Err()
+		case <-s.connection.Done():
+			return s.connection.Err()
 		case <-s.reports:
 		}
 		s.window.ConfirmBytes(s.unconfirmedSizes[0])

@@ -6,16 +6,17 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/internal/transport/rpc"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-var errStreamReplaced = errors.New("the peer has opened a newer transfer stream")
+var errConnectionReplaced = errors.New("the peer has opened a newer transfer connection")
 
 // transferReceiver holds the part of a peer's backlog message that has arrived.
 type transferReceiver struct {
-	mutex     sync.Mutex
-	stream    wire.Peer_TransferServer // The only stream that may add fragments.
-	assembler Assembler
+	mutex      sync.Mutex
+	connection *rpc.Conn // The only connection that may add fragments.
+	assembler  Assembler
 	// delivered describes the last complete message, while assembler is empty.
 	delivered     *wire.Progress
 	fragmentCount uint64
@@ -29,18 +30,19 @@ func (l *Link) GetTransferState() (fragmentCount uint64, isIncomplete bool) {
 }
 
 // ReceiveTransfers serves the peer's backlog queue, and passes each message to handle.
-func (l *Link) ReceiveTransfers(stream wire.Peer_TransferServer, handle func(*wire.PeerMessage) error) error {
-	progress := l.receiver.adoptStream(stream)
+func (l *Link) ReceiveTransfers(connection *rpc.Conn, handle func(*wire.PeerMessage) error) error {
+	progress := l.receiver.adoptConnection(connection)
 	for {
 		if progress != nil {
-			_ = stream.Send(progress) // Recv reports a broken stream.
+			_ = connection.Send(progress) // Receive reports a broken connection.
 		}
-		fragment, err := stream.Recv()
+		fragment := &wire.Fragment{}
+		err := connection.Receive(fragment)
 		if err != nil {
 			return err
 		}
 		var content []byte
-		content, progress, err = l.receiver.addFragment(stream, fragment)
+		content, progress, err = l.receiver.addFragment(connection, fragment)
 		if content != nil {
 			message := &wire.PeerMessage{}
 			err = proto.Unmarshal(content, message)
@@ -54,10 +56,10 @@ func (l *Link) ReceiveTransfers(stream wire.Peer_TransferServer, handle func(*wi
 	}
 }
 
-func (r *transferReceiver) adoptStream(stream wire.Peer_TransferServer) *wire.Progress {
+func (r *transferReceiver) adoptConnection(connection *rpc.Conn) *wire.Progress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.stream = stream
+	r.connection = connection
 	if r.delivered != nil {
 		return r.delivered
 	}
@@ -65,14 +67,14 @@ func (r *transferReceiver) adoptStream(stream wire.Peer_TransferServer) *wire.Pr
 }
 
 func (r *transferReceiver) addFragment(
-	stream wire.Peer_TransferServer, fragment *wire.Fragment,
+	connection *rpc.Conn, fragment *wire.Fragment,
 ) (content []byte, report *wire.Progress, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.stream != stream {
-		return nil, nil, errStreamReplaced
+	if r.connection != connection {
+		return nil, nil, errConnectionReplaced
 	}
-	if err := CheckFragmentSize(fragment, maxPeerMessageBytes); err != nil {
+	if err := CheckFragmentSize(fragment, rpc.MaxBodyBytes); err != nil {
 		return nil, nil, err
 	}
 	content = r.assembler.AddFragment(fragment)

@@ -203,10 +203,11 @@ func (x *RepairReport) GetExclusions() []*Exclusion {
 	return nil
 }
 
+// Payload is the request of a sub-query. The reply has no envelope.
 type Payload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	// Those of the sender of a sub-query, as in PeerMessage.
+	// Those of the sender, as in PeerMessage.
 	ChainRevision uint64 `protobuf:"varint,2,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
 	HeaderDigest  uint64 `protobuf:"fixed64,3,opt,name=header_digest,json=headerDigest,proto3" json:"header_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -264,6 +265,7 @@ func (x *Payload) GetHeaderDigest() uint64 {
 	return 0
 }
 
+// PeerMessage is one-way. The protocol tolerates its loss, duplication and reordering.
 type PeerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random. It changes whenever the sender may have lost state, and with its catalog_digest.
@@ -1358,7 +1360,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\x1a\x0fuser_data.proto\"R\n" +
+	"peer.proto\x12\vstoresum.v1\x1a\vstate.proto\"R\n" +
 	"\rRepairRequest\x12)\n" +
 	"\x10placement_number\x18\x01 \x01(\x04R\x0fplacementNumber\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xc8\x02\n" +
@@ -1492,15 +1494,7 @@ const file_peer_proto_rawDesc = "" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x121\n" +
 	"\bmanifest\x18\x03 \x01(\v2\x15.storesum.v1.ManifestR\bmanifest\x12\x1d\n" +
 	"\n" +
-	"from_epoch\x18\x04 \x01(\x04R\tfromEpoch2\xfa\x02\n" +
-	"\x04Peer\x128\n" +
-	"\x04Send\x12\x18.storesum.v1.PeerMessage\x1a\x14.storesum.v1.Payload(\x01\x12<\n" +
-	"\bTransfer\x12\x15.storesum.v1.Fragment\x1a\x15.storesum.v1.Progress(\x010\x01\x122\n" +
-	"\x04Call\x12\x14.storesum.v1.Payload\x1a\x14.storesum.v1.Payload\x12?\n" +
-	"\tCallFleet\x12\x19.storesum.v1.FleetRequest\x1a\x17.storesum.v1.FleetReply\x12C\n" +
-	"\n" +
-	"CallRepair\x12\x1a.storesum.v1.RepairRequest\x1a\x19.storesum.v1.RepairReport\x12@\n" +
-	"\x10ExchangeUserData\x12\x15.storesum.v1.UserData\x1a\x15.storesum.v1.UserDataB,Z*github.com/storesum/storesum/internal/wireb\x06proto3"
+	"from_epoch\x18\x04 \x01(\x04R\tfromEpochB,Z*github.com/storesum/storesum/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1537,11 +1531,6 @@ var file_peer_proto_goTypes = []any{
 	(*Delta)(nil),                 // 17: storesum.v1.Delta
 	(*Manifest)(nil),              // 18: storesum.v1.Manifest
 	(*Conflict)(nil),              // 19: storesum.v1.Conflict
-	(*Fragment)(nil),              // 20: storesum.v1.Fragment
-	(*FleetRequest)(nil),          // 21: storesum.v1.FleetRequest
-	(*UserData)(nil),              // 22: storesum.v1.UserData
-	(*Progress)(nil),              // 23: storesum.v1.Progress
-	(*FleetReply)(nil),            // 24: storesum.v1.FleetReply
 }
 var file_peer_proto_depIdxs = []int32{
 	13, // 0: storesum.v1.RepairReport.silence_milliseconds:type_name -> storesum.v1.RepairReport.SilenceMillisecondsEntry
@@ -1564,20 +1553,8 @@ var file_peer_proto_depIdxs = []int32{
 	0,  // 17: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
 	18, // 18: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
 	19, // 19: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
-	4,  // 20: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
-	20, // 21: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
-	3,  // 22: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
-	21, // 23: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
-	1,  // 24: storesum.v1.Peer.CallRepair:input_type -> storesum.v1.RepairRequest
-	22, // 25: storesum.v1.Peer.ExchangeUserData:input_type -> storesum.v1.UserData
-	3,  // 26: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
-	23, // 27: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
-	3,  // 28: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
-	24, // 29: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
-	2,  // 30: storesum.v1.Peer.CallRepair:output_type -> storesum.v1.RepairReport
-	22, // 31: storesum.v1.Peer.ExchangeUserData:output_type -> storesum.v1.UserData
-	26, // [26:32] is the sub-list for method output_type
-	20, // [20:26] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -1588,9 +1565,7 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
-	file_fleet_proto_init()
 	file_state_proto_init()
-	file_user_data_proto_init()
 	file_peer_proto_msgTypes[3].OneofWrappers = []any{
 		(*PeerMessage_Probe)(nil),
 		(*PeerMessage_Status)(nil),
@@ -1607,7 +1582,7 @@ func file_peer_proto_init() {
 			NumEnums:      1,
 			NumMessages:   16,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_peer_proto_goTypes,
 		DependencyIndexes: file_peer_proto_depIdxs,

@@ -16,6 +16,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -63,16 +64,13 @@ func TestStoreCertificateCoversOnlyItsStore(t *testing.T) {
 		t.Fatalf("a store without cells restored %v", reply)
 	}
 
-	peerClient := wire.NewPeerClient(f.openConnection(s.bundle, f.Aggregators[0]))
-	_, callError := peerClient.Call(f.ctx, &wire.Payload{})
-	stream, err := peerClient.Send(f.ctx)
-	f.requireNoError(err)
-	_ = stream.Send(&wire.PeerMessage{Body: &wire.PeerMessage_Repair{Repair: delta}}) // CloseAndRecv reports the refusal.
-	_, sendError := stream.CloseAndRecv()
+	_, callError := f.dialPeer(s.bundle, f.Aggregators[0], transport.TrafficCalls).Call(f.ctx, transport.MethodPing, nil)
+	sendError := f.sendPeerMessages(s.bundle, f.Aggregators[0],
+		&wire.PeerMessage{Body: &wire.PeerMessage_Repair{Repair: delta}})
 	_, syncError := f.sendRequest(f.loadBundle(f.Aggregators[1].BundleDirectory), f.Aggregators[0], buildPush(delta))
-	for _, err := range []error{callError, sendError, syncError} {
-		if status.Code(err) != codes.Unimplemented {
-			t.Fatalf("a certificate of the other role got %v, expected Unimplemented", err)
+	for index, err := range []error{callError, sendError, syncError} {
+		if err == nil || f.ctx.Err() != nil {
+			t.Fatalf("request %d with a certificate of the other role got %v, expected a closed connection", index, err)
 		}
 	}
 	f.requireAckedState()

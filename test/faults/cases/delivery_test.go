@@ -211,12 +211,7 @@ func TestAckFromBeforeWipeArrivesAfterIt(t *testing.T) {
 	})
 	f.requireNoError(wiped.Start())
 	f.waitForCount("probes of the new incarnation", &newIncarnationCount, 1)
-	stream, err := wire.NewPeerClient(f.openConnection(f.proxy.Bundles[wiped.ID], coordinator)).Send(f.ctx)
-	f.requireNoError(err)
-	for _, message := range delayed {
-		f.requireNoError(stream.Send(message))
-	}
-	_, _ = stream.CloseAndRecv() // It returns once the coordinator has processed the messages.
+	f.requireNoError(f.sendPeerMessages(f.proxy.Bundles[wiped.ID], coordinator, delayed...))
 	f.waitForCount("probes", &probeCount, probeCount.Load()+5)
 	version := f.waitForAnswer(coordinator, buildPartialQuery()).Versions[s.ID]
 	if version > 1 || ackedVersion.Load() != 0 {

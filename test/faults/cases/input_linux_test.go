@@ -272,11 +272,17 @@ func TestMalformedPeerMessagesChangeNothing(t *testing.T) {
 	f := newFixture(t, fixtureOptions{storeCount: 1, useProxy: true})
 	s, target := startScriptedStore(f), f.Aggregators[0]
 	s.pushCells(target, buildCell(0, 9, 100))
-	peerClient := wire.NewPeerClient(f.openConnection(f.proxy.Bundles[f.Aggregators[1].ID], target))
+	caller := f.proxy.Bundles[f.Aggregators[1].ID]
+	connection := f.dialPeer(caller, target, transport.TrafficCalls)
 	for _, request := range []string{"", "\xff\xff\xff", strings.Repeat("\x08\xff\xff\xff\xff\x0f", 1000)} {
-		payload := &wire.Payload{Data: []byte(request), ChainRevision: math.MaxUint64}
-		if reply, err := peerClient.Call(f.ctx, payload); status.Code(err) == codes.Unavailable {
-			t.Fatalf("the sub-query %.20q got %v, %v", request, reply, err)
+		payload, err := proto.Marshal(&wire.Payload{Data: []byte(request), ChainRevision: math.MaxUint64})
+		f.requireNoError(err)
+		for method := range transport.MethodUserData + 2 {
+			for _, encoded := range [][]byte{payload, []byte(request)} {
+				if reply, err := connection.Call(f.ctx, method, encoded); connection.Err() != nil {
+					t.Fatalf("method %d with %.20q got %v, %v", method, encoded, reply, err)
+				}
+			}
 		}
 	}
 
@@ -286,9 +292,7 @@ func TestMalformedPeerMessagesChangeNothing(t *testing.T) {
 	smallCell := buildCell(0, 10, 20)
 	smallCell.Values[cell.Shoppers] = 9
 	_, small := s.buildDelta(smallCell)
-	stream, err := peerClient.Send(f.ctx)
-	f.requireNoError(err)
-	for _, message := range []*wire.PeerMessage{
+	messages := []*wire.PeerMessage{
 		{},
 		{Forwards: []*wire.Delta{{}}},
 		{Forwards: []*wire.Delta{small}},
@@ -299,11 +303,11 @@ func TestMalformedPeerMessagesChangeNothing(t *testing.T) {
 			Days: []int32{math.MinInt32, math.MaxInt32, 7}, Digests: []uint64{1, 2},
 		}}}},
 		{Body: &wire.PeerMessage_Register{Register: []byte("{")}, ChainRevision: math.MaxUint64},
-	} {
-		message.Incarnation, message.CatalogDigest = header.Incarnation, header.CatalogDigest
-		f.requireNoError(stream.Send(message))
 	}
-	_, _ = stream.CloseAndRecv() // It returns once the target has received the messages.
+	for _, message := range messages {
+		message.Incarnation, message.CatalogDigest = header.Incarnation, header.CatalogDigest
+	}
+	f.requireNoError(f.sendPeerMessages(caller, target, messages...))
 	s.pushCells(target, buildCell(0, 11, 3000))
 	f.requireAckedState()
 	f.requireBoundedMemory(target.Node, maxAggregatorMemory, "peer messages")

@@ -3,6 +3,7 @@ package cases
 import (
 	"crypto/tls"
 	"fmt"
+	"io"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -12,7 +13,9 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 	"github.com/storesum/storesum/internal/transport"
+	"github.com/storesum/storesum/internal/transport/rpc"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -29,16 +32,30 @@ func dialAggregator(caller *bundle.Bundle, target *localcluster.Aggregator) (*gr
 }
 
 func dialWithConfig(config *tls.Config, target *localcluster.Aggregator) (*grpc.ClientConn, error) {
-	config.NextProtos = []string{transport.PeerProtocol}
 	return grpc.NewClient("passthrough:///"+target.SyncAddress, grpc.WithTransportCredentials(credentials.NewTLS(config)))
 }
 
-func (f *fixture) openConnection(caller *bundle.Bundle, target *localcluster.Aggregator) *grpc.ClientConn {
+func (f *fixture) dialPeer(
+	caller *bundle.Bundle, target *localcluster.Aggregator, traffic transport.Traffic,
+) *rpc.Conn {
 	f.t.Helper()
-	connection, err := dialAggregator(caller, target)
+	connection, err := clustertest.DialPeer(f.ctx, caller, target, traffic)
 	f.requireNoError(err)
-	f.t.Cleanup(func() { connection.Close() })
 	return connection
+}
+
+// sendPeerMessages returns once target has handled messages, and closes their connection.
+func (f *fixture) sendPeerMessages(
+	caller *bundle.Bundle, target *localcluster.Aggregator, messages ...*wire.PeerMessage,
+) error {
+	f.t.Helper()
+	connection := f.dialPeer(caller, target, transport.TrafficLive)
+	defer connection.Close(io.EOF)
+	for _, message := range messages {
+		_ = connection.Queue(message) // Call reports a broken connection.
+	}
+	_, err := connection.Call(f.ctx, transport.MethodPing, nil)
+	return err
 }
 
 // sendRequest sends one request of the sync protocol on a new connection, and returns the final reply.

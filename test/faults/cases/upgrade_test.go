@@ -176,8 +176,9 @@ func TestBackupOfTheFourthReleaseRestoresWhole(t *testing.T) {
 	backups.createBackup()
 }
 
-func TestBackupCommandOfThePreviousReleaseKeepsRetirements(t *testing.T) {
-	binary := buildBinary(t, clustertest.PreviousCommit)
+// That command encodes the catalog without the retirements, and no aggregator can tell it from a user's program.
+func TestBackupCommandOfTheFifthReleaseKeepsRetirements(t *testing.T) {
+	binary := buildBinary(t, clustertest.FifthCommit)
 	f, retired := startTradingStore(t, getTime(1, 7))
 	backups := newBackupDirectory(f)
 	retired.Kill()

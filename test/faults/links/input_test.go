@@ -14,13 +14,13 @@ import (
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/transport"
+	"github.com/storesum/storesum/internal/transport/rpc"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 // openConnection connects to agg-0 with the bundle at path.
 func (f *fixture) openConnection(path string) *grpc.ClientConn {
 	config := f.loadBundle(path).BuildSyncClientTLS("agg-0")
-	config.NextProtos = []string{transport.PeerProtocol}
 	connection, err := transport.NewGatewayClient(formatAddress(0), config, f.dialDirectly)
 	f.requireNoError(err)
 	context.AfterFunc(f.ctx, func() { connection.Close() })
@@ -93,12 +93,12 @@ func TestMalformedFragmentsChangeNothing(t *testing.T) {
 		} {
 			body := &wire.GatewayMessage_Fragment{Fragment: test.fragment}
 			gatewayCode := readUntilError(f.sendRequests(newHello(), &wire.GatewayMessage{RequestId: 1, Body: body}).Recv)
-			ctx, cancel := context.WithTimeout(f.ctx, time.Second)
-			transfer, err := wire.NewPeerClient(f.openConnection("aggregators/agg-1")).Transfer(ctx)
-			f.requireNoError(err)
+			transfer, config := rpc.NewConn(), f.loadBundle("aggregators/agg-1").BuildSyncClientTLS("agg-0")
+			f.requireNoError(transport.DialPeer(f.ctx, transfer, transport.TrafficBacklog, formatAddress(0), config,
+				f.dialDirectly))
+			time.AfterFunc(time.Second, func() { transfer.Close(status.Error(codes.DeadlineExceeded, "")) })
 			f.requireNoError(transfer.Send(test.fragment))
-			peerCode := readUntilError(transfer.Recv)
-			cancel()
+			peerCode := status.Code(transfer.Serve())
 			if gatewayCode != test.expected || peerCode != test.expected {
 				f.Errorf("%v gave a gateway %s and a peer %s, expected %s", test.fragment, gatewayCode, peerCode, test.expected)
 			}

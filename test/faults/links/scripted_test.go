@@ -65,7 +65,7 @@ func (f *fixture) startScriptedAggregator(overrideReply func(*wire.GatewayMessag
 	config := f.loadBundle("aggregators/agg-0").BuildSyncServerTLS()
 	f.workers.Go(func() {
 		transport.Serve(f.ctx, f.listeners[formatAddress(0)], config, budget.New(2, nil),
-			&scriptedAggregator{overrideReply: overrideReply}, wire.UnimplementedPeerServer{}, func(net.Addr, error) {})
+			&scriptedAggregator{overrideReply: overrideReply}, transport.PeerConnection.Serve, func(net.Addr, error) {})
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/transport"
+	"github.com/storesum/storesum/internal/transport/rpc"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -61,7 +62,7 @@ func StartProxy(t testing.TB, cluster *localcluster.Cluster, onListen func(addre
 	for _, aggregator := range cluster.Aggregators {
 		listener, handler := listeners[aggregator.ID], &proxyHandler{Proxy: p, target: aggregator}
 		config, ingestBudget := p.Bundles[aggregator.ID].BuildSyncServerTLS(), budget.New(2, nil)
-		go transport.Serve(t.Context(), listener, config, ingestBudget, handler, handler, func(net.Addr, error) {})
+		go transport.Serve(t.Context(), listener, config, ingestBudget, handler, handler.servePeer, func(net.Addr, error) {})
 	}
 	return p
 }
@@ -81,7 +82,6 @@ func (p *Proxy) shouldDeliver(sourceID, targetID string, message proto.Message) 
 
 type proxyHandler struct {
 	wire.UnimplementedSyncServer
-	wire.UnimplementedPeerServer
 	*Proxy
 	target *localcluster.Aggregator
 }
@@ -90,7 +90,6 @@ type proxyHandler struct {
 func (h *proxyHandler) dialTarget(ctx context.Context) (callerID string, connection *grpc.ClientConn, err error) {
 	callerID = transport.GetIdentity(ctx).ID
 	config := h.Bundles[callerID].BuildSyncClientTLS(h.target.ID)
-	config.NextProtos = []string{transport.PeerProtocol}
 	identity := credentials.NewTLS(config)
 	connection, err = grpc.NewClient("passthrough:///"+h.target.SyncAddress, grpc.WithTransportCredentials(identity))
 	return callerID, connection, err
@@ -175,68 +174,75 @@ func sendInFragments(stream wire.Sync_ConnectServer, reply *wire.AggregatorMessa
 	return err
 }
 
-func (h *proxyHandler) Send(downstream wire.Peer_SendServer) error {
-	return h.forwardToPeer(downstream.Context(), func(send func(*wire.PeerMessage) error) error {
-		for {
-			message, err := downstream.Recv()
-			if err == nil {
-				err = send(message)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	})
-}
-
-func (h *proxyHandler) Transfer(downstream wire.Peer_TransferServer) error {
-	return h.forwardToPeer(downstream.Context(), func(send func(*wire.PeerMessage) error) error {
-		return new(transport.Link).ReceiveTransfers(downstream, send)
-	})
-}
-
-func (h *proxyHandler) CallRepair(ctx context.Context, request *wire.RepairRequest) (*wire.RepairReport, error) {
-	return forwardCall(ctx, h, wire.PeerClient.CallRepair, request)
-}
-
-func (h *proxyHandler) Call(ctx context.Context, request *wire.Payload) (*wire.Payload, error) {
-	if !h.ForwardsSubqueries.Load() {
-		return h.UnimplementedPeerServer.Call(ctx, request)
-	}
-	return forwardCall(ctx, h, wire.PeerClient.Call, request)
-}
-
-// forwardCall filters the request of a unary RPC, and not its reply.
-func forwardCall[Request proto.Message, Reply any](
-	ctx context.Context, h *proxyHandler,
-	call func(wire.PeerClient, context.Context, Request, ...grpc.CallOption) (*Reply, error), request Request,
-) (*Reply, error) {
-	sourceID, connection, err := h.dialTarget(ctx)
-	if err != nil {
+// DialPeer returns a connection to target with the identity of caller. It discards the target's messages.
+func DialPeer(
+	ctx context.Context, caller *bundle.Bundle, target *localcluster.Aggregator, traffic transport.Traffic,
+) (*rpc.Conn, error) {
+	connection, config := rpc.NewConn(), caller.BuildSyncClientTLS(target.ID)
+	if err := transport.DialPeer(ctx, connection, traffic, target.SyncAddress, config, transport.DialTCP); err != nil {
 		return nil, err
 	}
-	defer connection.Close()
-	if !h.shouldDeliver(sourceID, h.target.ID, request) {
-		return nil, status.Error(codes.Unavailable, "the filter has dropped the request")
-	}
-	return call(wire.NewPeerClient(connection), ctx, request)
+	context.AfterFunc(ctx, func() { connection.Close(ctx.Err()) })
+	go func() { _ = connection.Serve() }()
+	return connection, nil
 }
 
-// forwardToPeer passes relay a function that filters a message, and sends it on the target's live queue.
-func (h *proxyHandler) forwardToPeer(ctx context.Context, relay func(func(*wire.PeerMessage) error) error) error {
-	sourceID, connection, err := h.dialTarget(ctx)
+// servePeer sends the messages of either priority on a live connection to the target.
+func (h *proxyHandler) servePeer(downstream transport.PeerConnection) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	sourceID, traffic := downstream.Identity.ID, transport.TrafficLive
+	if downstream.Traffic == transport.TrafficCalls {
+		traffic = downstream.Traffic
+	}
+	upstream, err := DialPeer(ctx, h.Bundles[sourceID], h.target, traffic)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	upstream, err := wire.NewPeerClient(connection).Send(ctx)
-	if err != nil {
-		return err
-	}
-	return relay(func(message *wire.PeerMessage) error {
+	go func() {
+		<-upstream.Done()
+		downstream.Close(upstream.Err())
+	}()
+	downstream.SetHandler(func(ctx context.Context, method rpc.Method, request []byte) ([]byte, error) {
+		if err := h.filterCall(sourceID, method, request); err != nil {
+			return nil, err
+		}
+		return upstream.Call(ctx, method, request)
+	})
+	forwardMessage := func(message *wire.PeerMessage) error {
 		if !h.shouldDeliver(sourceID, h.target.ID, message) {
 			return nil
 		}
 		return upstream.Send(message)
-	})
+	}
+	if downstream.Traffic == transport.TrafficBacklog {
+		return new(transport.Link).ReceiveTransfers(downstream.Conn, forwardMessage)
+	}
+	for err == nil {
+		message := &wire.PeerMessage{}
+		err = downstream.Receive(message)
+		if err == nil {
+			err = forwardMessage(message)
+		}
+	}
+	return err
+}
+
+// filterCall returns nil if the request is to be forwarded. No reply is filtered.
+func (h *proxyHandler) filterCall(sourceID string, method rpc.Method, encoded []byte) error {
+	var request proto.Message
+	switch {
+	case method == transport.MethodPing:
+		return nil
+	case method == transport.MethodRepair:
+		request = &wire.RepairRequest{}
+	case method == transport.MethodSubquery && h.ForwardsSubqueries.Load():
+		request = &wire.Payload{}
+	default:
+		return status.Errorf(codes.Unimplemented, "the proxy does not forward method %d", method)
+	}
+	if proto.Unmarshal(encoded, request) != nil || !h.shouldDeliver(sourceID, h.target.ID, request) {
+		return status.Error(codes.Unavailable, "the filter has dropped the request")
+	}
+	return nil
 }
