@@ -196,7 +196,9 @@ func TestStoreIsNotExpectedOnItsWeeklyClosure(t *testing.T) {
 	f.publish(0, silent, nil)
 	f.publish(1, f.buildSummary("05 06:00"), nil)
 	f.publish(2, buildSummary(t, "2027-01-07T14:00:00Z"), nil)
-	f.assertCoverage(buildJanuaryQuery(5, 5, "S0", "S2"), "complete exact")
+	f.assertCoverage(buildJanuaryQuery(5, 5, "S0"), "complete exact")
+	// S2 may have traded on that closure, and have lost every copy of it.
+	f.assertCoverage(buildJanuaryQuery(5, 5, "S2"), "partial gaps=[{S2 2027-01-05 2027-01-06 before_recording}]")
 	f.assertCoverage(buildJanuaryQuery(5, 5, "S1"), "partial behind=[S1]")
 	f.assertCoverage(buildJanuaryQuery(4, 6, "S0", "S1"),
 		"partial behind=[S1] gaps=[{S0 2027-01-04 2027-01-04 no_transactions} {S0 2027-01-06 2027-01-06 no_transactions}]")

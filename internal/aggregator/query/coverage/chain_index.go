@@ -28,7 +28,7 @@ type dayKind int
 
 const (
 	withheldDays dayKind = iota
-	// unreleasedDays follow the store's last release, and unrecordedDays had trade before its recording began.
+	// unreleasedDays follow the store's last release, and unrecordedDays precede its recording.
 	unreleasedDays
 	unrecordedDays
 	unverifiedDays
@@ -52,17 +52,21 @@ type progress struct {
 	openedAt, closedAt int64
 }
 
-// recordingStart determines the trading days of a store that precede its recording.
+// recordingStart determines the days of a store that precede its recording. They include its closures: a store can
+// trade despite one, and a recording also starts anew after the loss of every disk.
 type recordingStart struct {
 	firstDay cell.Day
-	// hasEarlierDays is false if the store has recorded since it opened. The other fields are then zero.
-	hasEarlierDays bool
-	// isGap is false if the store was removed before it sent anything, or if a clearing's gaps list those days.
-	isGap    bool
-	schedule layout.StoreSchedule
-	// released is set if the store has recorded nothing.
+	// unrecorded has the days before firstDay on which the store existed, or is noDays.
+	unrecorded cell.DayRange
+	// isGap is false without such days, if the store was removed before it sent anything, or if a clearing's gaps list
+	// those days.
+	isGap bool
+	// released and calendar are set if the store has recorded nothing.
 	released int64
+	calendar *layout.Calendar
 }
+
+var noDays = cell.DayRange{Last: -1}
 
 // getChainIndex returns an index of statuses, which is by shard. For a shard without a status, it has any earlier one.
 func (t *Tracker) getChainIndex(statuses []*Status) *chainIndex {
@@ -216,18 +220,18 @@ func (c *indexChanges) describeStore(shard *layout.Shard, status *Status, index 
 		hasStatus: true, isExpected: released != 0 && !entry.Retirement.IsPurged || !isRemovedAndEmpty,
 		progress:   progress{released, store.Calendar, store.OpenedAt, store.ClosedAt},
 		unreleased: cell.DayRange{First: max(store.Opened, store.GetDay(released)), Last: store.Closed},
-		recording:  recordingStart{firstDay: firstDay},
+		recording:  recordingStart{firstDay: firstDay, unrecorded: noDays},
 	}
 	if 0 <= store.OpenedAt && store.OpenedAt <= released-getRevisableSeconds(c.layout) {
 		state.progress.openedAt = 0
 	}
-	if firstDay > store.Opened {
+	if days := (cell.DayRange{First: store.Opened, Last: min(firstDay-1, store.Closed)}); days.First <= days.Last {
 		// Only a clearing gives a released time to a store without a version.
-		isGap := !isRemovedAndEmpty && (status.Versions[index] != 0 || released <= 0)
-		state.recording = recordingStart{firstDay, true, isGap, shard.Schedules[index], 0}
+		state.recording.isGap = !isRemovedAndEmpty && (status.Versions[index] != 0 || released <= 0)
+		state.recording.unrecorded = days
 	}
 	if firstDay == noRecordedDay {
-		state.recording.released = released
+		state.recording.released, state.recording.calendar = released, store.Calendar
 	}
 	return state
 }
@@ -246,10 +250,8 @@ func (c *indexChanges) moveStore(code chain.StoreCode, before, after storeState)
 			continue
 		}
 		c.recordings.setMember(state.recording, code, isMember)
-		if state.isExpected {
-			visitTradingParts(c.layout, code, cell.DayRange{Last: state.recording.firstDay - 1}, func(days cell.DayRange) {
-				c.days[unrecordedDays].setMember(days, code, isMember)
-			})
+		if state.isExpected && state.recording.unrecorded != noDays {
+			c.days[unrecordedDays].setMember(state.recording.unrecorded, code, isMember)
 		}
 	}
 }

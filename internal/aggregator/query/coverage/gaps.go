@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/storeset"
@@ -111,27 +112,18 @@ func (b *coverageBuilder) addReportedGaps(doubts *scopeDoubts) {
 func (b *coverageBuilder) addGapsBeforeRecording() (firstRecordedDay cell.Day) {
 	firstRecordedDay = noRecordedDay
 	for _, c := range b.index.recordings {
-		firstDay := c.key.firstDay
-		isGap := c.key.isGap && firstDay > b.scope.First
-		if !isGap && firstDay >= firstRecordedDay {
-			continue
+		days := cell.DayRange{First: max(c.key.unrecorded.First, b.gaps.first), Last: c.key.unrecorded.Last}
+		if c.key.firstDay == noRecordedDay { // Later days have not ended, or the stores are behind on them.
+			day, _ := c.key.calendar.Rules.GetSlot(time.Unix(b.now.getPlausibleRelease(c.key.released), 0))
+			days.Last = min(days.Last, day-1)
 		}
-		code, found := c.stores.FindFirst(b.available) // One store stands for its cohort.
-		if found {
-			firstRecordedDay = min(firstRecordedDay, firstDay)
+		if c.key.firstDay < firstRecordedDay && c.stores.Overlaps(b.available) {
+			firstRecordedDay = c.key.firstDay
 		}
-		if !found || !isGap {
-			continue
+		if c.key.isGap && days.Overlaps(b.scope.Ranges[0]) && c.stores.Overlaps(b.available) {
+			b.gaps.addBeforeRecording(days, c.stores, b.available)
+			b.hasListedStore = true
 		}
-		if firstDay == noRecordedDay { // Later days have not ended, or the stores are behind on them.
-			firstDay = b.layout.StoreLayouts[code].GetDay(b.now.getPlausibleRelease(c.key.released))
-		}
-		visitTradingParts(b.layout, code, cell.DayRange{First: b.gaps.first, Last: firstDay - 1}, func(days cell.DayRange) {
-			if b.layout.Catalog.Stores[code].SkipWeeklyClosures(max(days.First, b.scope.First)) <= min(days.Last, b.scope.Last) {
-				b.gaps.addBeforeRecording(days, c.stores, b.available)
-				b.hasListedStore = true
-			}
-		})
 	}
 	return firstRecordedDay
 }

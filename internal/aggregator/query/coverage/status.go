@@ -232,7 +232,7 @@ func computeFingerprint(encoded []byte) uint64 { return max(1, xxh3.Hash(encoded
 func indexStatus(l *layout.Layout, shard chain.ShardCode, status *Status) {
 	for index, released := range status.ReleasedThrough {
 		// A store that has sent nothing, or has released its last trading day, says nothing about the time.
-		if released <= 0 || released >= l.ClosedAtByClass[l.Shards[shard].Schedules[index].Class] {
+		if released <= 0 || released >= l.Shards[shard].ClosedAt[index] {
 			continue
 		}
 		position := slices.IndexFunc(status.releasedCounts, func(c releasedCount) bool { return c.released == released })

@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"encoding/json"
 	"math"
 	"math/bits"
 	"slices"
@@ -29,8 +28,6 @@ type Layout struct {
 
 	StoreLayouts []Store // By store code.
 	Shards       []Shard // By shard code.
-	// ClosedAtByClass holds the Store.ClosedAt of each StoreSchedule.Class.
-	ClosedAtByClass []int64
 	// FirstClosedDay is the earliest Store.Closed.
 	FirstClosedDay cell.Day
 	// CategoryOrder lists the categories by id.
@@ -150,7 +147,6 @@ func (l *Layout) addStores() {
 		return c
 	}
 	localCalendars := map[*Calendar]*Calendar{}
-	scheduleClasses := map[string]int32{}
 	storeIDs, storeShards := make([]string, len(stores)), make([]uint32, len(stores))
 	for code := range stores {
 		store, shard := &stores[code], &l.Shards[stores[code].Shard]
@@ -173,13 +169,7 @@ func (l *Layout) addStores() {
 			entry.Closed, entry.ClosedAt = *store.Closed, entry.Calendar.ComputeDayEnd(*store.Closed)
 			l.FirstClosedDay = min(l.FirstClosedDay, entry.Closed)
 		}
-		// The catalog is JSON, so this encodes.
-		closures, _ := json.Marshal([]any{entry.Calendar.Index, entry.Closed, store.Closures, store.WeeklyClosures})
-		if _, found := scheduleClasses[string(closures)]; !found {
-			scheduleClasses[string(closures)] = int32(len(scheduleClasses))
-			l.ClosedAtByClass = append(l.ClosedAtByClass, entry.ClosedAt)
-		}
-		shard.Schedules = append(shard.Schedules, StoreSchedule{entry.Opened, scheduleClasses[string(closures)]})
+		shard.ClosedAt = append(shard.ClosedAt, entry.ClosedAt)
 		shard.Stores = append(shard.Stores, store.Code)
 		shard.StoreSet.Add(store.Code)
 		l.StoreLayouts[code], storeIDs[code], storeShards[code] = entry, store.ID, store.Shard

@@ -7,23 +7,16 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/sums"
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// StoreSchedule is equal for stores that trade at the same times.
-type StoreSchedule struct {
-	Opened cell.Day
-	// Class numbers the distinct combinations of calendar, closing day and closures.
-	Class int32
-}
-
 // Shard holds the stores of one shard.
 type Shard struct {
-	Schedules []StoreSchedule // By store index.
-	StoreSet  model.StoreSet
-	Stores    []chain.StoreCode
-	Schema    *sums.Schema
+	// ClosedAt holds Store.ClosedAt by store index.
+	ClosedAt []int64
+	StoreSet model.StoreSet
+	Stores   []chain.StoreCode
+	Schema   *sums.Schema
 }
 
 // AddCodes adds the stores with storeIndexes to target. A shard's codes are scattered, so that costs a step for each of

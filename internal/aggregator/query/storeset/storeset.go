@@ -115,20 +115,14 @@ func (s Sparse) findWord(index int) int {
 	return low
 }
 
-// FindFirst returns the lowest store of s that is in m, or false.
-func (s Sparse) FindFirst(m Mask) (code uint32, found bool) {
-	for _, w := range s.clipWords(m) {
-		if common := w.bits & m.words[w.index]; common != 0 {
-			return uint32(64*w.index + bits.TrailingZeros64(common)), true
-		}
-	}
-	return 0, false
-}
-
 // Overlaps reports whether a store of s is in m.
 func (s Sparse) Overlaps(m Mask) bool {
-	_, found := s.FindFirst(m)
-	return found
+	for _, w := range s.clipWords(m) {
+		if w.bits&m.words[w.index] != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // CountIn returns the number of the stores of s that are in m.

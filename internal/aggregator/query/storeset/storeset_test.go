@@ -52,8 +52,8 @@ func TestSparseAgreesWithAMap(t *testing.T) {
 		mask, common := NewMask(selected), slices.Collect(buildSet(codes).Intersect(selected).IterateCodes())
 		arena.Reset()
 		target := append(arena.Allocate(20), buildSet(initial)...)
-		first, found := set.FindFirst(mask)
-		if set.AddTo(&target, mask) != found || found != (len(common) > 0) || found && first != common[0] ||
+		found := set.Overlaps(mask)
+		if set.AddTo(&target, mask) != found || found != (len(common) > 0) ||
 			!slices.Equal(target, buildSet(append(initial, common...))) || set.CountIn(mask) != len(common) ||
 			!slices.Equal(set.AppendCodes(nil, mask), common) ||
 			!slices.Equal(NewSparse(buildSet(codes), selected).ListCodes(), common) {
