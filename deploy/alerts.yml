@@ -10,12 +10,13 @@ groups:
           runbook: docs/operators/runbook.md#an-aggregators-disk-is-full-or-damaged
           summary: "{{ $labels.instance }} answers queries that its audit log lacks; check its disk"
       - alert: StoresumStoreBehind
-        expr: storesum_stores_behind > 0
+        # A large chain always has a few stores offline. In a chain of under 50, one store exceeds this share.
+        expr: sum(storesum_stores_behind) / sum(storesum_stores_open) > 0.02
         for: 30m
         labels: {severity: warning}
         annotations:
           runbook: docs/operators/runbook.md#a-store-has-a-problem
-          summary: "{{ $value }} open stores on {{ $labels.instance }} have released nothing for over 2 hours"
+          summary: "{{ $value | humanizePercentage }} of the open stores have released nothing for over 2 hours"
           action: The dashboard and "storesum query" name them. Check their links; they keep recording while offline.
       - alert: StoresumStoresHaveGaps
         expr: storesum_stores_with_gaps > 0

@@ -217,6 +217,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Store versions in a short CSV export](decisions/csv-field-limit.md)
 - [One batch per dashboard view](decisions/dashboard-batch.md)
 - [What the dashboard may claim](decisions/dashboard.md)
+- [Unknown returns, and whole weeks, on the page](decisions/unknown-returns-and-whole-weeks-on-the-page.md)
 - [Export libraries and the gateway's memory](decisions/export-libraries.md)
 - [Hourly estimates, and figures beside an open day](decisions/hourly-estimates.md)
 - [The lift's export, and steps of a range to date](decisions/lift-export.md)

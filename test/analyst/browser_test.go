@@ -102,6 +102,14 @@ func (p *page) waitForValue(expression, expected string) {
 	}))
 }
 
+// evaluateText returns the value of a JavaScript expression, which must be a string, without outer white space.
+func (p *page) evaluateText(expression string) string {
+	p.t.Helper()
+	text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](expression))
+	requireNoError(p.t, err)
+	return strings.TrimSpace(text)
+}
+
 func (p *page) waitForText(selector string, expected ...string) {
 	p.t.Helper()
 	for _, text := range expected {

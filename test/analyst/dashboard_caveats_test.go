@@ -53,7 +53,7 @@ func TestDashboardAndExportShowUnverifiedDays(t *testing.T) {
 	p.waitForCount(selectRow("location", "A1")+" [data-column=value] .sign", 0)
 	requireSubstrings(t, p.downloadCSV("location"), ",0.00,complete,All received,complete",
 		`,,complete,"All received; Unverified, usually until the tills' control totals are sent, `+
-			`after a replay if data was lost: N1 from 2027-01-02 to 2027-01-02",complete`)
+			`after a replay if data was lost: N1 from 2027-01-02 to 2027-01-02; Returns unknown or zero",complete`)
 	checkUnverifiedOutput(accessFixture{t, cluster})
 
 	p.openPage("from=2027-01-02&to=2027-01-03&grain=day&compare=none&measure=returns&location_level=store")
@@ -125,7 +125,7 @@ func TestDashboardNamesTheStoreThatOnlyTheEarlierTotalLacks(t *testing.T) {
 	p.waitForText("#coverage", "Complete")
 	p.waitForText("#total-sales", "Sales 400.00 Part in both periods This period 400.00 A week earlier 400.00")
 	p.waitForText("#comparison-note", "Both periods leave out days of Oak Street.")
-	requireSubstrings(t, p.downloadCSV("location"), "The comparison with 7 days earlier leaves out days of N2")
+	requireSubstrings(t, p.downloadCSV("location"), "The comparison with 7 days earlier leaves out days of Oak Street")
 }
 
 func TestHeatMapExportBoundsNoHourOfAStoppedStore(t *testing.T) {
@@ -150,29 +150,49 @@ func TestHeatMapExportBoundsNoHourOfAStoppedStore(t *testing.T) {
 		"\nN1,N1,3,0.00,,,partial,All received")
 }
 
+// N1 sells 200.00 on January 1 and 2. It refunds 120.00 of the 1st on the 2nd, and withholds a return of the 2nd.
 func TestDashboardNamesPendingReturns(t *testing.T) {
 	t.Parallel()
 	p := openPage(t)
 	file := buildDashboardChain(chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
-	now := getInstant(2, 12, 0)
+	now := getInstant(3, 12, 0)
 	cluster := clustertest.Start(t,
-		localcluster.Options{Chain: file, ManualClock: getInstant(1, 0, 0), AggregatorClock: now})
-	gateway, sales := cluster.Gateways[0], buildSales(getInstant(1, 9, 0), 20, "milk", 1000)
-	recordHour(t, gateway, sales)
-	r := sales[0]
-	r.ID, r.OriginalID, r.Type, r.Time = "return", r.ID, client.TypeReturn, getInstant(2, 9, 0)
-	recordHour(t, gateway, append(buildSales(r.Time, 20, "milk", 1000), r))
-	recordHour(t, gateway, buildSales(getInstant(2, 10, 0), 20, "milk", 1000))
+		localcluster.Options{Chain: file, AggregatorCount: 1, ManualClock: getInstant(1, 0, 0), AggregatorClock: now})
+	gateway := cluster.Gateways[0]
+	buildDaySales := func(day int) []client.Transaction { return buildSales(getInstant(day, 9, 0), 20, "milk", 1000) }
+	recordHour(t, gateway, buildDaySales(1))
+	recordHour(t, gateway, append(buildDaySales(2), buildMilkReturns(buildDaySales(1)[:12], getInstant(2, 9, 0))...))
+	recordHour(t, gateway, append(buildDaySales(3), buildMilkReturns(buildDaySales(2)[:1], getInstant(3, 9, 0))...))
+	recordHour(t, gateway, buildSales(getInstant(3, 10, 0), 20, "milk", 1000))
 	releaseThrough(t, gateway, now)
 
 	p.signIn(cluster)
-	p.openPage("from=2027-01-01&compare=none&measure=returns")
+	p.openPage("from=2027-01-02&compare=none&measure=returns")
+	for _, selector := range []string{
+		"#total-returns", "#location tbody", "#location tfoot", "#product tbody", ".chart-notice", "#heat [data-id=N1]",
+	} {
+		p.waitForText(selector, "Not released yet")
+	}
+	p.waitForHeatCell("N1", 9, "unreleased")
+	const note = "complete,All received; A selected store has returns that it has not sent yet"
+	requireSubstrings(t, p.downloadCSV("location"), "North,north,,,10.00,,"+note)
+
+	p.openPage("from=2027-01-02&compare=none&series=table&grain=day")
 	p.waitForText("#coverage", "Returns of any sale date may be unsent in 1 store.")
-	p.waitForText("#total-returns", "Not released yet")
+	for _, selector := range []string{"#location tbody", "#location tfoot", "#series tbody", "#series tfoot"} {
+		p.waitForText(selector+" [data-column=return_rate]", "Not released yet")
+	}
+	requireSubstrings(t, p.downloadCSV("series"), "2027-01-02,200.00,100.00,10.00,,"+note)
+	p.openPage("from=2027-01-02")
+	p.waitForText("#total-returns", "Not released yet By return date 120.00")
+
 	for _, basis := range []string{"sale_date", "return_date"} {
 		p.openPage("range=today&compare=none&location_level=store&refund_basis=" + basis)
 		p.waitForText("#total-returns", "Returns Not released yet")
 		p.waitForText("#total-return_rate", "Not released yet")
-		p.waitForText(selectRow("location", "N1")+" [data-column=return_rate]", "Unknown or zero")
+		p.waitForText(selectRow("location", "N1")+" [data-column=return_rate]", "Not released yet")
+		requireSubstrings(t, p.downloadCSV("location"), ",10.00,,partial,", "returns that it has not sent yet")
+		p.click("#total-returns")
+		p.waitForText("#location", "N1 Not released yet", "Total Not released yet")
 	}
 }

@@ -205,3 +205,29 @@ func checkOneConditionalBatch(p *page) {
 		"[catalog 200,batch 200,store-lists 200,batch 304")
 	p.waitForText("#total-sales", "13,502.72")
 }
+
+// checkSortingUnderFalling uses a week in which north loses twice as much as south.
+func checkSortingUnderFalling(p *page) {
+	p.openPage(weekWithoutBread + "&location_rank=loss")
+	p.click("#location [data-column=amount] button")
+	p.waitForElement("#location [data-column=amount][aria-sort=ascending]")
+	p.waitForValue(listedStores, "[north,south]")
+}
+
+func checkFailedExport(p *page) {
+	p.openPage(reportWeek + "&live=off")
+	p.click("#location .export-menu > button")
+	p.runScript(`void (window.fetch = async () =>
+		Response.json({ error: { message: 'its catalog may lack a store' } }, { status: 503 }))`)
+	p.click("#location [data-format=csv]")
+	p.waitForText("#location .export-menu [role=status]", "The servers cannot answer right now.")
+}
+
+func checkProblemStoresLink(p *page) {
+	for order, expected := range map[string]string{"value": "range=today", "coverage": "from=2027-01-20&to=2027-01-20"} {
+		p.openPage("range=today&heat_order=" + order)
+		p.waitForElement("#heat tbody tr")
+		p.click("#heat .export-menu > button")
+		p.waitForValue("document.querySelector('#heat textarea').value", expected)
+	}
+}

@@ -24,10 +24,17 @@ func TestDashboardWithIncompleteStores(t *testing.T) {
 		{"heat map pages", checkHeatMapPages},
 		{"long leaderboard", checkLongLeaderboard},
 		{"export of problems", checkExportOfProblems},
+		{"days before today", checkDaysBeforeToday},
 		{"store health", checkBehindStoreHealth},
 		{"region token", func(p *page) { checkRegionToken(p, cluster) }},
 		{"cleared gap", func(p *page) { checkClearedGap(p, cluster) }},
 	})
+}
+
+// checkDaysBeforeToday uses a range whose closed days have a gap, and so no bounds.
+func checkDaysBeforeToday(p *page) {
+	p.openPage("from=2027-01-04&to=2027-01-07&compare=none&store=GAP")
+	p.waitForText("#closed-days", "Days before today, Mon 4 Jan to Wed 6 Jan 2027: sales ≈ 336.00. One of these days is")
 }
 
 func checkExportedAbsences(p *page) {
@@ -65,7 +72,8 @@ func checkExportedRowStatuses(p *page) {
 		p.openPage("from=2027-01-04&to=2027-01-07&compare=none&location_level=" + level)
 		p.waitForText("#location", member+" 4 incomplete")
 		requireSubstrings(p.t, p.downloadCSV("location"),
-			",partial,20 stores with a day still open; Range not ended,partial,", ",partial,4 stores incomplete;")
+			",partial,20 stores with a day still open; Range not ended; Returns unknown or zero,partial,",
+			"3.50,,partial,", ",partial,4 stores incomplete;")
 	}
 	p.openPage("from=2027-01-04&to=2027-01-07&compare=none&grain=day&store=GAP&store=OPEN")
 	var rows []string

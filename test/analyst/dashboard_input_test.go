@@ -127,3 +127,11 @@ func checkStepsToDate(p *page) {
 		p.waitForSearch("range=" + rangeName)
 	}
 }
+
+func checkFocusInHelp(p *page) {
+	p.openPage(reportWeek)
+	p.click("[popovertarget=help]")
+	p.waitForValue("document.activeElement.closest(':popover-open')?.id", "help")
+	p.runActions(chromedp.KeyEvent(kb.Tab + kb.Tab))
+	p.waitForValue("document.activeElement.closest(':popover-open')?.id", "help")
+}

@@ -1,6 +1,8 @@
 package analyst_test
 
 import (
+	"encoding/csv"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -70,7 +72,9 @@ func TestDashboardWithUnevenStores(t *testing.T) {
 		{"unchecked stores", checkUncheckedStores}, {"stopped category", checkStoppedCategory},
 		{"exact export rows", checkExactExportRows}, {"series total", checkSeriesTotal}, {"new store", checkNewStore},
 		{"list names", checkListNames}, {"export order", checkExportOrder}, {"chosen members", checkChosenMembers},
-		{"incomplete rows", checkIncompleteRows},
+		{"incomplete rows", checkIncompleteRows}, {"list input", checkListInput}, {"unknown list", checkUnknownList},
+		{"unbounded categories", checkUnboundedCategories}, {"link of problem stores", checkProblemStoresLink},
+		{"sorting under Falling", checkSortingUnderFalling},
 		{"silent aggregators", func(p *page) { checkSilentAggregators(p, cluster) }},
 	})
 }
@@ -175,6 +179,12 @@ func checkNewStore(p *page) {
 	p.openPage("range=today&region=north&location_level=store")
 	p.waitForText(selectRow("location", "N3")+" [data-column=amount]", "≈ +148")
 	p.waitForText("#location tfoot [data-column=amount]", "≈ +148")
+	records, err := csv.NewReader(strings.NewReader(p.downloadCSV("location"))).ReadAll()
+	requireNoError(p.t, err)
+	record := records[slices.IndexFunc(records, func(record []string) bool { return record[1] == "N3" })]
+	if amount := record[slices.Index(records[0], "Sales change from 7 days earlier (total)")]; amount != "148.00" {
+		p.t.Errorf("the exported change of N3 is %q, expected 148.00", amount)
+	}
 }
 
 func checkListNames(p *page) {

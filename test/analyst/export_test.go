@@ -27,7 +27,7 @@ Store,Store ID,Sales,Sales % change from 7 days earlier (like for like),Report s
 			`Row status,Selection,Comparison note
 Oak Street,N2,492.80,10.00,partial,All received,complete,"Store: Mill Park, Oak Street",
 Mill Park,S1,,,partial,Not received; Nothing received since 2027-01-08 00:00 store time,partial,` +
-			`"Store: Mill Park, Oak Street",The comparison with 7 days earlier leaves out days of S1
+			`"Store: Mill Park, Oak Street",The comparison with 7 days earlier leaves out days of Mill Park
 `,
 		"from=2027-01-07&group_by=category&measures=sales_cents&order_by=-sales_cents": `
 Category,Category ID,Sales,Report status,Coverage note,Folding note,Row status

@@ -156,3 +156,40 @@ func TestBackupRestoresStoreLists(t *testing.T) {
 	requireNoError(t, os.Truncate(paths[0], 0))
 	requireSubstrings(t, f.runCommand(1, formatRestore(f.Aggregators[0], t.TempDir())), "user-data is damaged")
 }
+
+func checkListInput(p *page) {
+	p.openPage("range=today")
+	p.click(".list-menu > button")
+	fillForm := func(name, storeText string) {
+		p.waitForElement("[name=list_name]")
+		p.runScript(fmt.Sprintf(`{
+			const form = document.querySelector('.list-menu form');
+			[form.list_name.value, form.list_stores.value] = [%q, %q];
+		}`, name, storeText))
+	}
+	for _, c := range []struct{ name, storeText, expected string }{
+		{"  ", "N1", "Not saved: enter a name."},
+		{"Column", ", ;", "Not saved: the list has no store id."},
+		{"Column", "N1 X1\nX2", "Not saved: you have no store with the id X1, X2."},
+	} {
+		fillForm(c.name, c.storeText)
+		p.click(".list-menu form button")
+		p.waitForText(".list-menu [role=status]", c.expected)
+	}
+	fillForm("Column", "Store ID\r\nN1\r\nN2\r\n")
+	p.click(".brand")
+	p.waitForCount(".list-menu form", 0)
+	p.click(".list-menu > button")
+	p.click(".list-menu form button")
+	p.waitForText(".list-menu .scroll", "Column: 2 stores")
+}
+
+func checkUnknownList(p *page) {
+	for parameter, selector := range map[string]string{
+		"control": "[name=control] :checked", "store_group": "#location-path",
+	} {
+		p.openPage("range=today&" + parameter + "=list:0123456789abcdef")
+		p.waitForText("main [role=alert]", "The chosen store list has been deleted")
+		p.waitForText(selector, "Unknown list")
+	}
+}

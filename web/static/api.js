@@ -105,7 +105,7 @@ export function explainInvalidQuery(message) {
  * Returns one sentence for the analyst about an error of sendRequest, and the server's own text for the operator.
  * @param {Error} failure
  */
-function explainFailure({ message, cause }) {
+export function explainFailure({ message, cause }) {
   if (!cause) return { error: message, detail: '' };
   const sentences = {
     400: explainInvalidQuery(message),

@@ -7,7 +7,7 @@ import { formatDay, formatHour, formatRange } from './dates.js';
 import { needsSign } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
-import { formatCount, formatInteger, formatShare, MEASURES, readFigure } from './measures.js';
+import { formatCount, formatInteger, formatShare, isUnreleased, MEASURES, readFigure } from './measures.js';
 
 const MAX_TABLE_ROWS = 200;
 
@@ -96,6 +96,21 @@ function StoreTable({ stores, catalog, view, updateView }) {
   </div>`;
 }
 
+/**
+ * Returns the folded share of sales, and what those sales lack. The product board's share is preferred, since only a
+ * query by category reads the weekly breakdowns.
+ * @type {(results: PanelProps['results']) => { share: number, detail: string }}
+ */
+function measureFolding({ totals: { total }, product }) {
+  const sales = total.sales_cents ?? 0;
+  if (!sales) return { share: 0, detail: '' };
+  if (product?.total?.sales_cents !== sales) {
+    return { share: (total.folded_sales_cents ?? 0) / sales, detail: 'category by day' };
+  }
+  const foldedSales = product.rows.find(({ labels }) => labels[0] === null)?.row.sales_cents ?? 0;
+  return { share: foldedSales / sales, detail: product.query.group_by?.[0] ?? '' };
+}
+
 /** @param {PanelProps} props */
 export function CoverageBanner(props) {
   const {
@@ -105,7 +120,7 @@ export function CoverageBanner(props) {
     view,
     updateView,
   } = props;
-  const { sales_cents: sales, folded_sales_cents: foldedSales } = totals.total;
+  const folding = measureFolding(props.results);
   const isUnavailable = stores.every((entry) => entry.version === null);
   const openCount = stores.filter((entry) => !hasProblem(entry) && entry.states.includes('withholding')).length;
   const hasStarted = stores.some((entry) => entry.missingFrom > scope.from);
@@ -115,13 +130,14 @@ export function CoverageBanner(props) {
   const foldedReason = openCount > 0 ? ` yet, ${cause}. More detail comes when a day closes.` : `, ${cause}.`;
   const salesField = { measure: MEASURES.sales };
   const mayLackSales = scope.hasProductFilter && needsSign(readFigure(totals.total, salesField), salesField);
-  const hasSaleDateReturns = view.options.refund_basis === 'sale_date' && MEASURES[view.options.measure].hasReturns;
-  const pendingCount = hasSaleDateReturns ? totals.pending_return_store_count : 0;
+  const showsReturns = scope.measure.hasReturns || isUnreleased(totals.total, MEASURES.returns);
+  const pendingCount =
+    showsReturns && totals.query.refund_basis === 'sale_date' ? totals.pending_return_store_count : 0;
   const notes = [
     totals.no_data_before && [`No data before ${formatDay(totals.no_data_before)}.`],
     !totals.has_ended && !isUnavailable && [hasStarted ? describeProgress(stores) : 'These dates have not ended.'],
     totals.has_ended && openCount > 0 && [`A day is still open in ${formatCount(openCount, 'store')}.`, 'withholding'],
-    sales && foldedSales && [`${formatShare(foldedSales / sales)} of sales have no category${foldedReason}`, 'folded'],
+    folding.share && [`${formatShare(folding.share)} of sales have no ${folding.detail}${foldedReason}`, 'folded'],
     mayLackSales && ['Folded sales may also belong to these products.', 'bounds'],
     unverified.length > 0 && [describeUnverified(unverified), 'unverified'],
     pendingCount > 0 && [`Returns of any sale date may be unsent in ${formatCount(pendingCount, 'store')}.`],

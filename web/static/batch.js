@@ -1,12 +1,15 @@
 // Decodes the reply of POST /v1/batch.
 
 import { classifyGap } from './coverage.js';
-import { getFirstHour, getLocalHour } from './dates.js';
-import { getColumnName, MEASURES } from './measures.js';
+import { addDays, getFirstHour, getLocalHour } from './dates.js';
+import { getColumnName, isBounded, lacksBounds, MEASURES, readFigure } from './measures.js';
 import { compileRefinement } from './precision.js';
 
 /** @type {LeftOutSet[]} */
 const LEFT_OUT_SETS = ['uncompared', 'not_like_for_like', 'uncompared_2', 'not_like_for_like_2'];
+
+/** A store releases a return when its day closes: by tomorrow, or a day later in another time zone. */
+const MAX_RETURN_DELAY_DAYS = 2;
 
 /** @param {StoreSet} ranges */
 function* iterateCodes(ranges) {
@@ -26,8 +29,24 @@ function removeBounds(row, statistic) {
   }
 }
 
-/** @type {(reply: ResultReply, query: Query) => Result} */
-function decodeResult(reply, query) {
+/**
+ * Flags each row that has no return while a selected store withholds some. A reply names neither that store nor the
+ * sale dates, so any row without bounds can get them and, by sale date, any that reaches firstRevisableDay.
+ * @type {(rows: Result['rows'], query: Query, firstRevisableDay: string) => void}
+ */
+function flagUnreleasedReturns(rows, { columns, refund_basis, group_by, to }, firstRevisableDay) {
+  const measure = [MEASURES.returns, MEASURES.return_rate].find(({ column }) => columns.includes(column));
+  if (!measure) return;
+  for (const { labels, row } of rows) {
+    const figure = readFigure(row, { measure });
+    const lastDay = (group_by?.[0] === 'day' && labels[0]) || to;
+    const isRevisable = refund_basis === 'sale_date' && lastDay >= firstRevisableDay && !isBounded(figure);
+    if (figure.value === 0 && (isRevisable || lacksBounds(figure))) row.has_only_unreleased_returns = 1;
+  }
+}
+
+/** @type {(reply: ResultReply, query: Query, firstRevisableDay: string) => Result} */
+function decodeResult(reply, query, firstRevisableDay) {
   if (reply.error) return { ...reply, query, rows: [] };
   const columns = Object.entries(reply.measures);
   const refineRow = compileRefinement(query.columns, reply.total);
@@ -44,10 +63,8 @@ function decodeResult(reply, query) {
   if (unboundedRows.includes(rows.length)) {
     for (const { row } of rows) removeBounds(row, '_share_bp');
   }
-  // A table shows the return rate beside any measure, so no absence explains one whose returns are all withheld.
-  const withholdsReturns = reply.status === 'partial' && reply.pending_return_store_count > 0;
-  for (const row of withholdsReturns ? [total, ...rows.map(({ row }) => row)] : []) {
-    if (row.return_rate_bp === 0) Object.assign(row, { return_rate_bp_low: null, return_rate_bp_high: null });
+  if (reply.pending_return_store_count > 0) {
+    flagUnreleasedReturns([{ labels: [], row: total }, ...rows], query, firstRevisableDay);
   }
   return { ...reply, total, query, rows };
 }
@@ -115,8 +132,15 @@ function decodeStores({ store_ids, stores, versions, coverage }, catalog, throug
 
 /** @type {(reply: BatchReply, queries: Record<string, Query>, catalog: Catalog) => Batch} */
 export function decodeBatch(reply, queries, catalog) {
+  // An overdue store has stopped, so its returns can be of any age.
+  const firstRevisableDay = reply.coverage.overdue?.length
+    ? ''
+    : addDays(catalog.ranges.today.to, -catalog.correction_window_days - MAX_RETURN_DELAY_DAYS);
   const results = Object.fromEntries(
-    Object.entries(queries).map(([name, query], index) => [name, decodeResult(reply.results[index], query)]),
+    Object.entries(queries).map(([name, query], index) => [
+      name,
+      decodeResult(reply.results[index], query, firstRevisableDay),
+    ]),
   );
   // Queries with other stores can end later than the totals do.
   const through =

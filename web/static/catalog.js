@@ -39,7 +39,9 @@ export function indexCatalog(reply) {
 }
 
 /** @type {(catalog: Catalog, dimension: string, id: string) => string} */
-export const getName = (catalog, dimension, id) => catalog.members[dimension]?.get(id)?.name || id;
+export const getName = (catalog, dimension, id) =>
+  catalog.members[dimension]?.get(id)?.name ||
+  (dimension === 'store_group' && id.startsWith('list:') ? 'Unknown list' : id);
 
 /** @param {string} dimension */
 export const formatDimension = (dimension) => dimension.replace(ATTRIBUTE_PREFIX, '').replaceAll('_', ' ');

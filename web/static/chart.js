@@ -83,7 +83,7 @@ function createHatchPattern(plot) {
  */
 export function classifyBand(point, measure) {
   if (getPlottedValue(point, { measure }) !== null) return '';
-  if (hasAmount(point.row, measure) || point.absence === 'folded') return 'folded';
+  if (hasAmount(point.row, measure) || ['folded', 'unreleased'].includes(point.absence)) return 'folded';
   return point.missingCount > 0 || ['cleared', 'unverified'].includes(point.absence) ? 'missing' : '';
 }
 

@@ -6,13 +6,14 @@ import { FieldText } from './figures.js';
 import { html } from './html.js';
 import { getColumnName, lacksBounds, MEASURES, readFigure } from './measures.js';
 
+const NO_BOUNDS_NOTE = ' One of these days is open, missing or unverified in some store.';
+
 /**
- * Loads the fields of the totals up to the day to, if isNeeded. total is set once they have arrived with bounds, and
- * isUnbounded once they have arrived without.
+ * Loads the fields of the totals up to the day to, if isNeeded. total is set once they have arrived.
  * @param {PanelProps} props
  * @param {{ fields: Field[], to: string, isNeeded: boolean }} options
  */
-function useBoundedTotal({ results: { totals }, scope }, { fields, to, isNeeded }) {
+function useTotalThrough({ results: { totals }, scope }, { fields, to, isNeeded }) {
   const columns = fields.flatMap((field) => ['', '_low', '_high'].map((bound) => getColumnName(field, bound)));
   /** @type {ReturnType<typeof useResource<{ total: Row }>>} */
   const { data } = useResource(
@@ -21,7 +22,7 @@ function useBoundedTotal({ results: { totals }, scope }, { fields, to, isNeeded 
     scope.options.live === 'on' ? SLOW_REFRESH_INTERVAL_MS : 0,
   );
   const isUnbounded = Boolean(data && lacksBounds(readFigure(data.total, fields[0])));
-  return { to, total: isUnbounded ? undefined : data?.total, isUnbounded };
+  return { to, total: data?.total, isUnbounded };
 }
 
 /** @param {PanelProps} props */
@@ -32,16 +33,18 @@ export function ClosedDays(props) {
   const fields = [{ measure }, ...changes];
   const today = catalog.ranges.today.to;
   const isNeeded = scope.to >= today && results.totals.status === 'partial';
-  const latest = useBoundedTotal(props, { fields, to: addDays(today, -1), isNeeded });
+  const latest = useTotalThrough(props, { fields, to: addDays(today, -1), isNeeded });
   // Yesterday is still open in the early morning, or a store has yet to send it.
-  const earlier = useBoundedTotal(props, { fields, to: addDays(today, -2), isNeeded: latest.isUnbounded });
-  const { to, total } = latest.total ? latest : earlier;
-  if (!total) return null;
+  const earlier = useTotalThrough(props, { fields, to: addDays(today, -2), isNeeded: latest.isUnbounded });
+  const hasNoBounds = latest.isUnbounded && (earlier.isUnbounded || earlier.to < scope.from);
+  const { to, total } = latest.isUnbounded && !hasNoBounds ? earlier : latest;
+  if (!total || (hasNoBounds && !total.sales_cents)) return null;
   const [sales, change] = fields.map((field) => html`<${FieldText} row=${total} field=${field} showsBounds />`);
   const changeText = change && [', like for like ', change];
   return html`<p id="closed-days" class="note">
     <span>
-      <strong>Closed days, ${formatRange({ from: scope.from, to })}:</strong> sales ${sales}${changeText}.
+      <strong>${hasNoBounds ? 'Days before today' : 'Closed days'}, ${formatRange({ from: scope.from, to })}:</strong>
+      ${' '}sales ${sales}${changeText}.${hasNoBounds && NO_BOUNDS_NOTE}
     </span>
     <button onClick=${() => updateView({ from: scope.from, to })}>Show only these days</button>
   </p>`;

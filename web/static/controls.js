@@ -9,6 +9,7 @@ import { html } from './html.js';
 import { applyChanges } from './view.js';
 
 const SEARCH_DELAY_MS = 200;
+const MENU_MARGIN_PX = 8;
 
 /** @typedef {{ options: Record<string, string>, value: string, onChange: (value: string) => void }} ChoiceProps */
 
@@ -64,7 +65,10 @@ export function Menu({ name, text, label, renderContent }) {
   }
   useLayoutEffect(() => {
     if (!isOpen) return undefined;
-    menu.current?.querySelector('input')?.focus();
+    const content = /** @type {HTMLElement} */ (menu.current?.lastElementChild);
+    const overflow = content.getBoundingClientRect().right + MENU_MARGIN_PX - document.documentElement.clientWidth;
+    content.style.translate = `${-Math.max(overflow, 0)}px`;
+    content.querySelector('input')?.focus();
     const controller = new AbortController();
     /** @param {Event} event */
     const closeIfOutside = (event) => menu.current?.contains(/** @type {Node} */ (event.target)) || setIsOpen(false);
@@ -158,14 +162,16 @@ export function Stepper({ noun, previous, next, updateView, children }) {
  * A card for one result. Its heading names the filter and dates, so that it can be read, or pasted, by itself.
  * notice, unless it is empty, says why the result has no figures, and replaces children and the export.
  * @param {{ id: string, title: string, filter: Filter, catalog: Catalog, result?: Result, controls?: Markup,
- *   exportQuery?: Query | null, notice?: string, children: Markup }} props
+ *   exportQuery?: Query | null, keepsDates?: boolean, notice?: string, children: Markup }} props
  */
-export function Panel({ id, title, filter, catalog, result, controls, exportQuery = result?.query, notice, children }) {
+export function Panel(props) {
+  const { id, title, filter, catalog, result, controls, keepsDates, notice, children } = props;
+  const { exportQuery = result?.query } = props;
   const filterText = formatFilter(catalog, filter);
   const heading = filterText ? `${title}: ${filterText}` : title;
   /** @param {() => void} close */
   const renderFormats = (close) =>
-    html`<${ExportFormats} title=${heading} query=${exportQuery} catalog=${catalog} onSaved=${close} />`;
+    html`<${ExportFormats} title=${heading} query=${exportQuery} ...${{ catalog, keepsDates }} onSaved=${close} />`;
   const menu = html`<${Menu} name="export" text="Export" label="Export ${title}" renderContent=${renderFormats} />`;
   const content = notice ? html`<${EmptyState}>${notice}<//>` : children;
   return html`<section id=${id} class="card panel" tabindex="-1" aria-labelledby=${`${id}-title`}>

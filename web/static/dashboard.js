@@ -35,6 +35,7 @@ import { StoresPage } from './stores.js';
 import { Brand, FilterBar, Toolbar } from './toolbar.js';
 import { Totals } from './totals.js';
 import { applyChanges, checkRange, parseView, resolveView } from './view.js';
+import { mayLackChosenSales, WholeWeeksOffer } from './weeks.js';
 
 const REFRESH_INTERVAL_MS = 5000;
 // The catalog is revalidated for its dates, which the preset ranges follow.
@@ -117,7 +118,7 @@ function checkFilter({ scope: { filter }, catalog, updateView }, hierarchy) {
 
 /** @param {PanelProps} props */
 function CheckedPanels(props) {
-  const { error } = props.results.totals;
+  const error = props.results.totals.error ?? props.results.control?.error;
   if (error) {
     return html`<${Alert}>
       <span>${explainInvalidQuery(error.message)}</span><${ServerText}>${error.message}<//><${ResetLink} />
@@ -135,6 +136,7 @@ function Panels(props) {
   const emptyNotice = html`<${Alert}>No store that trades on these dates matches all of the chosen filters.<//>`;
   return html`${stores.length > 0 ? html`<${CoverageBanner} ...${props} />` : emptyNotice}
     <${Totals} ...${props} />
+    ${mayLackChosenSales(results, scope) && html`<${WholeWeeksOffer} ...${props} subject="These sales" />`}
     <${ClosedDays} ...${props} />
     ${results.control && html`<${LiftPanel} ...${props} />`}
     <${SeriesPanel} ...${props} scope=${panelScope} />

@@ -1,9 +1,9 @@
 // The export menu: downloads, and a link from which a spreadsheet refreshes the same table.
 
 import { useState } from 'preact/hooks';
-import { sendRequest } from './api.js';
+import { explainFailure, isRefusal, sendRequest } from './api.js';
 import { html } from './html.js';
-import { NAMED_RANGES, parseView } from './view.js';
+import { formatRangeName, parseView, resolveRangeName } from './view.js';
 
 const FORMATS = { xlsx: 'Excel', csv: 'CSV', parquet: 'Parquet' };
 const MAX_SILENCE_MS = 30_000;
@@ -56,12 +56,12 @@ function buildLink({ filter, from, to, ...fields }, rangeName) {
   return new URL(`v1/export?${parameters}`.replaceAll('%2C', ','), location.href).href;
 }
 
-/** @param {{ query: Query, catalog: Catalog }} props */
-function RefreshLink({ query, catalog }) {
+/** @param {{ query: Query, catalog: Catalog, keepsDates?: boolean }} props */
+function RefreshLink({ query, catalog, keepsDates }) {
   const { range } = parseView(location.search).options;
-  const days = catalog.ranges[range];
+  const days = keepsDates ? undefined : resolveRangeName(range, catalog);
   const rangeName = days?.from === query.from && days.to === query.to ? range : '';
-  const rangeText = Object.entries(NAMED_RANGES).find(([name]) => name === rangeName)?.[1] ?? 'these dates';
+  const rangeText = rangeName ? formatRangeName(rangeName) : 'these dates';
   /** @param {ElementEvent<HTMLTextAreaElement>} event */
   const selectText = (event) => event.currentTarget.select();
   return html`<details>
@@ -74,18 +74,23 @@ function RefreshLink({ query, catalog }) {
   </details>`;
 }
 
-/** @param {{ title: string, query: Query, catalog: Catalog, onSaved: () => void }} props */
-export function ExportFormats({ title, query, catalog, onSaved }) {
+/**
+ * keepsDates is for a query whose filter holds only on its own dates.
+ * @param {{ title: string, query: Query, catalog: Catalog, keepsDates?: boolean, onSaved: () => void }} props
+ */
+export function ExportFormats({ title, query, catalog, keepsDates, onSaved }) {
   const [message, setMessage] = useState('');
   const wholeQuery = { ...query, limit: undefined, offset: undefined, stores_of: undefined };
   /** @param {string} format */
   function startExport(format) {
     setMessage('Preparing the file…');
-    downloadExport(wholeQuery, format, title).then(onSaved, (error) => setMessage(error.message));
+    downloadExport(wholeQuery, format, title).then(onSaved, (error) =>
+      setMessage(isRefusal(error) ? error.message : explainFailure(error).error),
+    );
   }
   const buttons = Object.entries(FORMATS).map(
     ([format, text]) => html`<button data-format=${format} onClick=${() => startExport(format)}>${text}</button>`,
   );
-  return html`${buttons}<${RefreshLink} query=${wholeQuery} catalog=${catalog} />
+  return html`${buttons}<${RefreshLink} query=${wholeQuery} catalog=${catalog} keepsDates=${keepsDates} />
     <p class="note" role="status">${message}</p>`;
 }

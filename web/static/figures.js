@@ -1,6 +1,6 @@
 // Figures with their bounds, and tables of them.
 
-import { useLayoutEffect, useRef } from 'preact/hooks';
+import { useLayoutEffect, useRef, useState } from 'preact/hooks';
 import { ABSENCES } from './coverage.js';
 import { html } from './html.js';
 import {
@@ -9,6 +9,7 @@ import {
   formatField,
   getProvenSign,
   isBounded,
+  isUnreleased,
   lacksBounds,
   readFigure,
 } from './measures.js';
@@ -116,8 +117,10 @@ export function FigureText({ figure: givenFigure, field, showsBounds }) {
 }
 
 /** @param {{ row: Row, field: Field, showsBounds?: boolean }} props */
-export const FieldText = ({ row, ...props }) =>
-  html`<${FigureText} figure=${readFigure(row, props.field)} ...${props} />`;
+export const FieldText = ({ row, field, showsBounds }) =>
+  !field.statistic && isUnreleased(row, field.measure)
+    ? html`<${Absence} reason="unreleased" measure=${field.measure} />`
+    : html`<${FigureText} figure=${readFigure(row, field)} field=${field} showsBounds=${showsBounds} />`;
 
 /**
  * Reports whether row has an amount of measure, or may have a folded one. Otherwise coverage must explain the row.
@@ -129,24 +132,43 @@ export function hasAmount(row, measure) {
 }
 
 /**
- * Returns absence, the reason why row has no amount, unless that is "zero" and the aggregator has not proved it.
+ * Returns absence, the reason why row has no amount, unless that is "zero" and the aggregator has not proved it, or
+ * the row waits for its returns.
  * @type {(absence: string, row: Row | undefined, measure: Measure) => string}
  */
 export function checkZero(absence, row, measure) {
+  if (isUnreleased(row, measure) && !['unavailable', 'unrecorded', 'closed'].includes(absence)) return 'unreleased';
   const isAlwaysDefined = !measure.isRatio && !measure.countsBaskets;
   const isUnproven = row?.[measure.column] !== undefined && lacksBounds(readFigure(row, { measure }));
   return absence === 'zero' && isAlwaysDefined && isUnproven ? 'folded' : absence;
 }
 
 /** @typedef {{ id: string, header: Markup, row?: Row, getAbsence: () => string, isSelected?: boolean }} TableItem */
-/** @typedef {{ column: TableColumn, isAscending: boolean, onSort: (sort: string) => void }} TableOrder */
+/**
+ * listsFallsFirst makes the first click on a change sort it in ascending order.
+ * @typedef {{ column: TableColumn, isAscending: boolean, listsFallsFirst: boolean, onSort: (sort: string) => void }
+ *   } TableOrder
+ */
+
+/** Reports whether the page has the phone layout of panels.css. */
+function useIsPhone() {
+  const [media] = useState(() => matchMedia('(max-width: 700px)'));
+  const [isPhone, setIsPhone] = useState(media.matches);
+  useLayoutEffect(() => {
+    const controller = new AbortController();
+    media.addEventListener('change', () => setIsPhone(media.matches), controller);
+    return () => controller.abort();
+  }, []);
+  return isPhone;
+}
 
 /** @param {{ column: TableColumn, order?: TableOrder }} props */
-function ColumnHeader({ column: { id, label }, order }) {
+function ColumnHeader({ column: { id, label, comparison }, order }) {
   if (!order) return html`<th scope="col" class="number" data-column=${id}>${label}</th>`;
   const direction = order.column.id === id ? (order.isAscending ? 'ascending' : 'descending') : undefined;
+  const sortsAscending = direction ? direction === 'descending' : order.listsFallsFirst && comparison;
   return html`<th scope="col" class="number" data-column=${id} aria-sort=${direction}>
-    <button onClick=${() => order.onSort(direction === 'descending' ? id : `-${id}`)}>${label}</button>
+    <button onClick=${() => order.onSort(sortsAscending ? id : `-${id}`)}>${label}</button>
   </th>`;
 }
 
@@ -154,20 +176,29 @@ function ColumnHeader({ column: { id, label }, order }) {
  * @param {{ scope: Scope, label: string, columns: TableColumn[], items: TableItem[], footerItems: TableItem[],
  *   order?: TableOrder, isRanked?: boolean, children?: Markup }} props
  */
-export function FigureTable({ scope, label, columns, items, footerItems, order, isRanked, children }) {
+export function FigureTable({ scope, label, columns: givenColumns, items, footerItems, order, isRanked, children }) {
   const scroller = useRef(/** @type {HTMLElement | null} */ (null));
   useLayoutEffect(() => {
     scroller.current?.scrollTo({ top: 0 });
   }, [order?.column.id, order?.isAscending, isRanked, label]);
   const { measure, comparisons } = scope;
   const showsBounds = scope.options.bounds === 'shown';
+  // A phone has room for two figures, which must be the value and its change.
+  const ownColumns = givenColumns.filter(({ comparison }) => !comparison);
+  const leadingCount = useIsPhone() ? 1 : ownColumns.length;
+  const columnGroups = [
+    ownColumns.slice(0, leadingCount),
+    ...comparisons.map((comparison) => givenColumns.filter((column) => column.comparison === comparison)),
+    ownColumns.slice(leadingCount),
+  ].filter((group) => group.length > 0);
+  const columns = columnGroups.flat();
   const maxValue = items.reduce((max, { row }) => Math.max(max, row?.[measure.column] ?? 0), 1);
 
   /** @param {TableItem} item */
   function renderItem({ id, header, row, getAbsence, isSelected }) {
     const reason = hasAmount(row, measure) ? '' : checkZero(getAbsence(), row, measure);
     // A store that was shut, or sold nothing, still has a true change.
-    const hasFigures = row && ['', 'zero', 'moved', 'unverified', 'closed'].includes(reason);
+    const hasFigures = row && ['', 'zero', 'moved', 'unverified', 'unreleased', 'closed'].includes(reason);
     /** @param {TableColumn} field The change of a folded row can have bounds, although its value has none. */
     const isShown = (field) => hasFigures || (row && reason === 'folded' && field.comparison);
     const cells = columns.map((field) => isShown(field) && html`<${FieldText} ...${{ row, field, showsBounds }} />`);
@@ -178,15 +209,15 @@ export function FigureTable({ scope, label, columns, items, footerItems, order, 
       ${cells.map((cell, index) => html`<td class="number" data-column=${columns[index].id}>${cell}</td>`)}
     </tr>`;
   }
-  /** @param {Comparison | undefined} comparison */
-  function renderGroupHeader(comparison) {
-    const columnCount = columns.filter((column) => column.comparison === comparison).length;
-    return html`<th scope="colgroup" colspan=${columnCount}>${comparison && `Change from ${comparison.label}`}</th>`;
+  /** @param {TableColumn[]} group */
+  function renderGroupHeader(group) {
+    const { comparison } = group[0];
+    return html`<th scope="colgroup" colspan=${group.length}>${comparison && `Change from ${comparison.label}`}</th>`;
   }
   return html`<div class="scroll" ref=${scroller} tabindex="0" role="region" aria-label=${label}>
     <table class=${`figures ${isRanked ? 'ranked' : ''}`}>
       <thead>
-        ${comparisons.length > 0 && html`<tr><th />${[undefined, ...comparisons].map(renderGroupHeader)}</tr>`}
+        ${comparisons.length > 0 && html`<tr><th />${columnGroups.map(renderGroupHeader)}</tr>`}
         <tr>
           <th scope="col">${label}</th>
           ${columns.map((column) => html`<${ColumnHeader} key=${column.id} column=${column} order=${order} />`)}

@@ -7,7 +7,7 @@ import { addDays, containsDay, formatShortDay, getBusinessHour, getStartHour, HO
 import { Absence, checkZero, FieldText, formatBounds, getSign, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
-import { formatCompact, formatExact, formatInteger, readFigure } from './measures.js';
+import { formatCompact, formatExact, formatInteger, isUnreleased, readFigure } from './measures.js';
 import { getHeatPage, HEAT_PAGE_SIZE } from './queries.js';
 import { explainUndefinedMeasure } from './view.js';
 
@@ -62,6 +62,7 @@ function HeatGrid(props) {
       hourRows.has(`null ${id}`) ||
       hasAmount(hourRows.get(`${hour} ${id}`), measure);
     if (reason !== 'zero') return reason;
+    if (isUnreleased(dayRows.get(id), measure)) return 'unreleased';
     if (!dayRows.has(id) && classifyAbsence([entry], heatStores) === 'moved') return 'moved';
     return canBeFolded ? 'folded' : checkZero(reason, hourRows.get(`${hour} ${id}`), measure);
   }
@@ -151,11 +152,14 @@ export function HeatMapPanel(props) {
   const { filter } = results.totals.query;
   const problemIDs = props.stores.filter(hasProblem).map(({ store }) => store.id);
   const exportFilter = scope.options.heat_order === 'coverage' ? { ...filter, store: problemIDs } : filter;
+  const hasUnreleased = results.heatStores?.rows.some(({ row }) => isUnreleased(row, scope.measure));
+  const legend = { ...LEGEND, ...(hasUnreleased && { folded: 'Not released yet, folded or zero' }) };
   const hasHours = result && !explainUndefinedMeasure(scope, { hasHours: true });
   return html`<${Panel} id="heat" title=${`${scope.measure.label} by store and local hour`} filter=${scope.filter}
     catalog=${catalog} result=${result} controls=${controls} notice=${explainUndefinedMeasure(scope, {})}
-    exportQuery=${hasHours ? { ...results.heatHours.query, filter: exportFilter } : null}>
+    exportQuery=${hasHours ? { ...results.heatHours.query, filter: exportFilter } : null}
+    keepsDates=${scope.options.heat_order === 'coverage'}>
     <${HeatGrid} ...${props} />
-    <footer><${Legend} items=${LEGEND} /><${HeatPager} ...${props} /></footer>
+    <footer><${Legend} items=${legend} /><${HeatPager} ...${props} /></footer>
   <//>`;
 }

@@ -84,11 +84,18 @@ const buildGlossary = (minShoppers) => ({
 export const HelpButton = ({ topic }) =>
   html`<button class="help" popovertarget=${`help-${topic}`} aria-label="Explain this">?</button>`;
 
+/**
+ * Keeps the focus on a popover's only control, since the page behind it is dimmed.
+ * @param {KeyboardEvent} event
+ */
+const trapFocus = (event) => event.key === 'Tab' && event.preventDefault();
+
 /** @param {{ catalog: Catalog }} props */
 export function HelpPopovers({ catalog }) {
   const topics = Object.entries(buildGlossary(catalog.min_shoppers));
   /** @type {(id: string, entries: typeof topics) => Markup} */
-  const renderPopover = (id, entries) => html`<aside key=${id} id=${id} class="card glossary" popover="auto">
+  const renderPopover = (id, entries) => html`<aside key=${id} id=${id} class="card glossary" popover="auto"
+    onKeyDown=${trapFocus}>
     <button class="plain" popovertarget=${id} autofocus>Close</button>
     <dl>${entries.map(([, [term, definition]]) => html`<dt>${term}</dt><dd>${definition}</dd>`)}</dl>
   </aside>`;

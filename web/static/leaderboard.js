@@ -32,6 +32,7 @@ import {
 import { listLevels, listOwnRateFields, MAX_SEARCH_MATCHES, resolveBoard } from './queries.js';
 import { useStoppedCategories } from './stockouts.js';
 import { explainUndefinedMeasure } from './view.js';
+import { compileFoldingCheck, FoldingBadge, WholeWeeksOffer } from './weeks.js';
 
 /** @type {Record<string, string>} */
 const RANKS = { value: 'All', gain: 'Rising', loss: 'Falling' };
@@ -112,6 +113,24 @@ export function sortAsShown({ rows }, { rank, sortColumn, isAscending }) {
   return rows.toSorted((a, b) => getKey(a) - getKey(b));
 }
 
+/** @type {(entries: StoreCoverage[] | undefined, comparison: Comparison) => boolean | undefined} */
+const hasOnlyNewStores = (entries, { to }) => entries?.every(({ store }) => (store.opened ?? '') > to);
+
+/**
+ * Returns the query of the board's export. That computes the change of new stores from their compared value.
+ * @type {(props: BoardProps) => Query | undefined}
+ */
+function buildExportQuery(props) {
+  const { hierarchy, scope, results } = props;
+  const query = results[hierarchy.name]?.query;
+  if (!query || hierarchy !== LOCATIONS) return query;
+  const groups = [...groupStores(props).values()];
+  const columns = scope.comparisons
+    .filter((comparison) => groups.some((entries) => hasOnlyNewStores(entries, comparison)))
+    .map((comparison) => getColumnName({ measure: scope.measure, statistic: '_current_total', comparison }));
+  return { ...query, columns: [...query.columns, ...columns] };
+}
+
 /**
  * Gives each row whose stores all opened after an earlier period its compared value as the amount of its change, as the
  * total has it. While a day is open, the aggregator leaves a side without cells unknown.
@@ -123,9 +142,7 @@ function addNewStoreChanges(result, storesByMember, { measure, comparisons }) {
       const [amount, current] = ['_total_change', '_current_total'].map((statistic) =>
         getColumnName({ measure, statistic, comparison }),
       );
-      const isNew = storesByMember
-        .get(labels[0] ?? undefined)
-        ?.every(({ store }) => (store.opened ?? '') > comparison.to);
+      const isNew = hasOnlyNewStores(storesByMember.get(labels[0] ?? undefined), comparison);
       return isNew && row[amount] === null && result.total[amount] !== null ? [[amount, row[current] ?? null]] : [];
     });
     return { labels, row: changes.length > 0 ? { ...row, ...Object.fromEntries(changes) } : row };
@@ -148,8 +165,12 @@ function BoardTable(props) {
   const shownResult = isLocation ? addNewStoreChanges(result, storesByMember, scope) : result;
   /** @type {Map<string | null | undefined, Row | undefined>} */
   const rows = new Map(sortAsShown(shownResult, board).map(({ labels, row }) => [labels[0], row]));
+  // Any folded cell gives the catalog's own member "unknown" a row of bounds.
+  const unknownRow = rows.get('unknown') ?? {};
+  if (!isLocation && !board.columns.some((field) => readFigure(unknownRow, field).value)) rows.delete('unknown');
   const isTruncated = result.rows.length === result.query.limit;
   for (const id of isTruncated ? [] : storesByMember.keys()) rows.set(id, rows.get(id));
+  const mayLackSales = level === 'category' ? compileFoldingCheck(result, scope.measure) : () => false;
   const sharedAbsence = classifyAbsence(stores, result);
 
   /** @type {(id: string, row?: Row) => import('./figures.js').TableItem} */
@@ -160,6 +181,7 @@ function BoardTable(props) {
     const header = html`<button data-id=${id} title=${id} aria-pressed=${isSelected}
       onClick=${() => selectMember(props, level, id)}>
       <span>${getName(catalog, level, id)}</span>${isLocation && renderProblems(entries, level)}
+      ${mayLackSales(row) && html`<${FoldingBadge} />`}
       ${usualSales && html`<span class="badge behind">Stopped? Was ${formatExact(usualSales, MEASURES.sales)}</span>`}
     </button>`;
     const productAbsence =
@@ -224,13 +246,16 @@ function BoardTable(props) {
       getAbsence: () => sharedAbsence,
     },
   ];
+  const markedCount = items.filter(({ row }) => mayLackSales(row)).length;
+  const markedText = markedCount === 1 ? 'One category' : `${formatInteger(markedCount)} categories`;
   /** @param {string} sort */
   const onSort = (sort) => updateView({ [`${hierarchy.name}_sort`]: sort, [`${hierarchy.name}_rank`]: '' });
   return html`${hiddenNote}<${FigureTable} ...${tableProps}
     isRanked=${rank !== 'value'} items=${items} footerItems=${footerItems.filter(({ row }) => row && !searchText)}
-    order=${{ column: sortColumn, isAscending: board.isAscending, onSort }}>
+    order=${{ column: sortColumn, isAscending: board.isAscending, listsFallsFirst: rank === 'loss', onSort }}>
     ${items.length === result.query.limit && moreButton}
-  <//>${uncertainTable}`;
+  <//>${uncertainTable}
+  ${markedCount > 0 && html`<${WholeWeeksOffer} ...${props} subject=${markedText} />`}`;
 }
 
 /**
@@ -306,7 +331,7 @@ export function Leaderboard(props) {
   const notice = explainUndefinedBoard(scope, hierarchy, board.level);
   return html`<${Panel} id=${name} title=${`${scope.measure.label} by ${formatDimension(board.level)}`}
     filter=${pickDimensions(board.filter, (dimension) => dimension !== board.level)} catalog=${catalog}
-    result=${results[name]} exportQuery=${notice ? null : undefined}>
+    result=${results[name]} exportQuery=${notice ? null : buildExportQuery({ ...props, board })}>
     <div class="board-controls">
       <${Segments} label="Level" options=${Object.fromEntries(levels)} value=${board.level} onChange=${selectLevel} />
       ${scope.comparisons.length > 0 && rankControl}

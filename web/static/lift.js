@@ -8,7 +8,7 @@ import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { BASIS_POINTS, formatCount, MEASURES, readFigure } from './measures.js';
 import { awaitsReturns, getControlFilter } from './queries.js';
-import { formatComparedShare, hasOnlyUnreleasedReturns } from './totals.js';
+import { formatComparedShare } from './totals.js';
 
 /**
  * Returns the ratio of two growth factors as a change. All three are in basis points. The export has the same formula
@@ -55,9 +55,9 @@ function LiftTable({ results: { totals, control }, scope, catalog, stores, batch
     const hasChange = !measure.hasReturns || !awaitsReturns(scope, catalog);
     /** @type {(result: Result, entries: StoreCoverage[]) => Markup} */
     function renderValue(result, entries) {
-      const reason = hasAmount(result.total, MEASURES.sales)
-        ? hasOnlyUnreleasedReturns(result, measure, catalog) && 'unreleased'
-        : checkZero(classifyAbsence(entries, result), result.total, MEASURES.sales);
+      const reason =
+        !hasAmount(result.total, MEASURES.sales) &&
+        checkZero(classifyAbsence(entries, result), result.total, MEASURES.sales);
       if (reason) return html`<${Absence} reason=${reason} measure=${measure} />`;
       return html`<${FieldText} row=${result.total} field=${{ measure }} showsBounds=${showsBounds} />`;
     }

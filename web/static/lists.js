@@ -1,13 +1,15 @@
 // The analysts' own store lists. The rest of the page sees them as store groups.
 
 import { useLayoutEffect, useRef, useState } from 'preact/hooks';
-import { sendRequest, useResource } from './api.js';
+import { explainFailure, isRefusal, sendRequest, useResource } from './api.js';
 import { compileFilter, LOCATIONS } from './catalog.js';
 import { Alert, Menu } from './controls.js';
 import { html } from './html.js';
 import { formatCount } from './measures.js';
 
 const COPY_KEY = 'storesum.lists';
+const COLUMN_HEADING = /^(stores?[ _]?)?(ids?|numbers?|codes?)?$/i;
+const MAX_NAMED_IDS = 20;
 
 /** @typedef {{ id: string, name: string, stores: string[], is_shared: boolean }} StoreList */
 /** @typedef {StoreList & { owner: string, is_own: boolean }} VisibleList */
@@ -77,8 +79,54 @@ export function LostListsAlert({ listState: { lostLists, discardLostLists, reloa
   <//>`;
 }
 
-/** @param {ControlProps & { listState: ListState }} props */
-function ListEditor({ scope, catalog, listState: { lists, error, reload } }) {
+/**
+ * Returns the store ids in text, which can be a spreadsheet's column with its heading.
+ * @type {(text: string, catalog: Catalog) => string[]}
+ */
+function parseStoreIDs(text, { members }) {
+  const fields = text
+    .split(/[\n\t,;]/)
+    .map((field) => field.trim())
+    .filter(Boolean);
+  if (!members.store.has(fields[0]) && COLUMN_HEADING.test(fields[0])) fields.shift();
+  // An id can contain a space, so spaces separate only where the whole field is no id.
+  return fields.flatMap((id) => (members.store.has(id) ? id : id.split(/\s+/)));
+}
+
+/**
+ * Returns why a new list cannot be saved, or an empty string.
+ * @type {(name: string, storeIDs: string[], catalog: Catalog) => string}
+ */
+function checkList(name, storeIDs, { members }) {
+  if (!name) return 'enter a name';
+  if (
+    [...members.store_group.values()].some((group) => (group.name || group.id).toLowerCase() === name.toLowerCase())
+  ) {
+    return `a list or a store group is already named ${name}`;
+  }
+  if (storeIDs.length === 0) return 'the list has no store id';
+  const unknownIDs = [...new Set(storeIDs)].filter((id) => !members.store.has(id));
+  const rest = unknownIDs.length > MAX_NAMED_IDS ? ` and ${unknownIDs.length - MAX_NAMED_IDS} more` : '';
+  return unknownIDs.length > 0
+    ? `you have no store with the id ${unknownIDs.slice(0, MAX_NAMED_IDS).join(', ')}${rest}`
+    : '';
+}
+
+/** @typedef {{ current: { name: string, storeText: string, isShared: boolean } }} Draft */
+
+/**
+ * draft keeps the form's fields while the menu is closed.
+ * @param {ControlProps & { listState: ListState, draft: Draft }} props
+ */
+function ListEditor({ scope, catalog, listState: { lists, error, reload }, draft }) {
+  const formRef = useRef(/** @type {HTMLFormElement | null} */ (null));
+  useLayoutEffect(() => {
+    const { list_name, list_stores, is_shared } = /** @type {HTMLFormElement} */ (formRef.current);
+    ({ name: list_name.value, storeText: list_stores.value, isShared: is_shared.checked } = draft.current);
+    return () => {
+      draft.current = { name: list_name.value, storeText: list_stores.value, isShared: is_shared.checked };
+    };
+  }, []);
   const [message, setMessage] = useState('');
   const isSaving = useRef(false);
   const selectedIDs = catalog.stores.filter(compileFilter(scope.filter, LOCATIONS)).map(({ id }) => id);
@@ -88,7 +136,10 @@ function ListEditor({ scope, catalog, listState: { lists, error, reload } }) {
     request
       .then(
         () => setMessage(successText),
-        (failure) => setMessage(`Not confirmed: ${failure.message}`),
+        (failure) =>
+          setMessage(
+            isRefusal(failure) ? `Refused: ${failure.message}` : `Not confirmed. ${explainFailure(failure).error}`,
+          ),
       )
       .then(reload);
 
@@ -96,16 +147,12 @@ function ListEditor({ scope, catalog, listState: { lists, error, reload } }) {
   function submitList(event) {
     event.preventDefault();
     const form = event.currentTarget;
-    const fields = String(form.list_stores.value)
-      .split(/[\n\t,;]/)
-      .map((field) => field.trim());
-    // An id can contain a space, so spaces separate only where the whole field is no id.
-    const pastedIDs = fields.flatMap((id) => (catalog.members.store.has(id) ? id : id.split(' '))).filter(Boolean);
-    const [name, stores] = [form.list_name.value.trim(), pastedIDs.length > 0 ? pastedIDs : selectedIDs];
+    const [name, storeText] = [form.list_name.value.trim(), form.list_stores.value.trim()];
+    const stores = storeText ? parseStoreIDs(storeText, catalog) : selectedIDs;
     if (isSaving.current) return;
-    const groups = [...catalog.members.store_group.values()];
-    if (groups.some((group) => (group.name || group.id).toLowerCase() === name.toLowerCase())) {
-      setMessage(`Not saved: a list or a store group is already named ${name}.`);
+    const problem = checkList(name, stores, catalog);
+    if (problem) {
+      setMessage(`Not saved: ${problem}.`);
       return;
     }
     isSaving.current = true;
@@ -128,17 +175,20 @@ function ListEditor({ scope, catalog, listState: { lists, error, reload } }) {
       <button onClick=${deleteList}>Delete it, and break its links</button>
     </details>`;
   }
-  return html`<form onSubmit=${submitList}>
+  return html`<form ref=${formRef} onSubmit=${submitList}>
       <input name="list_name" aria-label="Name" placeholder="Name of a new list" required maxlength="60" />
       <textarea name="list_stores" rows="3" aria-label="Store ids"
         placeholder=${`Paste store ids, or leave empty for the ${formatCount(selectedIDs.length, 'selected store')}`} />
       <label><input type="checkbox" name="is_shared" /> Offer it to every analyst</label>
-      <button>Save list</button>
+      <button class="primary">Save list</button>
     </form>
     <p class="note" role="status">${message || error}</p>
     <div class="scroll">${lists.filter((list) => list.is_own).map(renderList)}</div>`;
 }
 
 /** @param {ControlProps & { listState: ListState }} props */
-export const ListMenu = (props) =>
-  html`<${Menu} name="list" text="My lists" renderContent=${() => html`<${ListEditor} ...${props} />`} />`;
+export function ListMenu(props) {
+  const draft = useRef({ name: '', storeText: '', isShared: false });
+  const renderEditor = () => html`<${ListEditor} ...${props} draft=${draft} />`;
+  return html`<${Menu} name="list" text="My lists" renderContent=${renderEditor} />`;
+}

@@ -40,13 +40,22 @@ export const OWN_RATE = { label: 'Own days', column: 'own_cell_rate_bp', unit: '
 export const getColumnName = ({ measure, statistic = '', comparison }, bound = '') =>
   measure.column + statistic + bound + (comparison?.suffix ?? '');
 
+/** @param {Measure} measure Reports whether measure is 0 without any return, unlike net sales. */
+export const countsOnlyReturns = (measure) => Boolean(measure.hasReturns) && measure !== MEASURES.net;
+
+/**
+ * Reports whether measure is 0 in row only so far. decodeResult sets the flag.
+ * @type {(row: Row | undefined, measure: Measure) => boolean}
+ */
+export const isUnreleased = (row, measure) => Boolean(row?.has_only_unreleased_returns) && countsOnlyReturns(measure);
+
 /**
  * Reports whether field compares returns that are on neither side, while the current one may still get some. The
  * refunds paid on an open day are compared only after its close.
  * @type {(row: Row, field: Field) => boolean}
  */
 function comparesNoReturns(row, { measure, comparison }) {
-  if (!comparison || !measure.hasReturns || measure === MEASURES.net) return false;
+  if (!comparison || !countsOnlyReturns(measure)) return false;
   /** @type {(measure: Measure, statistic: string, bound?: string) => number | null | undefined} */
   const readColumn = (measure, statistic, bound) => row[getColumnName({ measure, statistic, comparison }, bound)];
   /** @param {string} statistic */
@@ -60,7 +69,7 @@ function comparesNoReturns(row, { measure, comparison }) {
  * @type {(row: Row, field: Field) => Figure}
  */
 export function readFigure(row, field) {
-  if (comparesNoReturns(row, field)) return { value: null, low: null, high: null };
+  if (isUnreleased(row, field.measure) || comparesNoReturns(row, field)) return { value: null, low: null, high: null };
   const [value = null, low = value, high = value] = ['', '_low', '_high'].map(
     (bound) => row[getColumnName(field, bound)],
   );

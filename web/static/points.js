@@ -120,13 +120,14 @@ export function listPoints({ results: { series }, stores, scope, catalog }) {
     const row = rows.get(point.label);
     // An hour that no store has reported still has a row of bounds if its day has a folded cell.
     const isUnreported = point.missingCount >= Math.max(point.storeCount, 1) && !row?.[scope.measure.column];
+    const shownRow = isUnreported ? undefined : row;
     const reportedAbsence = canBeMoved && point.absence === 'zero' ? 'moved' : point.absence;
     const absence = canBeFolded && point.missingCount < point.storeCount / 2 ? 'folded' : reportedAbsence;
     return {
       ...point,
       partialComparisons: point.missingCount > 0 ? unfinishedComparisons : finishedComparisons,
-      row: isUnreported ? undefined : row,
-      absence: checkZero(absence, row, scope.measure),
+      row: shownRow,
+      absence: checkZero(absence, shownRow, scope.measure),
     };
   });
 }

@@ -4,13 +4,13 @@ import { useMemo } from 'preact/hooks';
 import { SLOW_REFRESH_INTERVAL_MS, useResource } from './api.js';
 import { Chart, classifyBand, getPlottedValue, isUnfinished } from './chart.js';
 import { EmptyState, Legend, Panel, Segments, Select } from './controls.js';
-import { classifyAbsence, selectStores, UNAVAILABLE_CAUSE } from './coverage.js';
+import { ABSENCES, classifyAbsence, selectStores, UNAVAILABLE_CAUSE } from './coverage.js';
 import { formatDay } from './dates.js';
 import { FigureTable, hasAmount } from './figures.js';
 import { GRAINS, isGrainAvailable } from './grains.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
-import { capitalizeText, formatExact, MEASURES } from './measures.js';
+import { capitalizeText, formatExact, isUnreleased, MEASURES } from './measures.js';
 import { listPoints } from './points.js';
 import { listTableColumns } from './queries.js';
 import { explainUndefinedMeasure } from './view.js';
@@ -27,6 +27,7 @@ const EMPTY_MESSAGES = {
   zero: 'Nothing was recorded on these dates.',
   closed: 'Closed on these dates.',
 };
+const UNRELEASED_MESSAGE = 'Not released yet. Stores hold returns back until enough shoppers have made one.';
 const JUST_CLEARED_MESSAGE = "Nothing to show so far: a cleared day stays open until the store's next release.";
 
 /** @type {(stores: StoreCoverage[], series: Result) => string} Says why the range has no amount. */
@@ -107,6 +108,7 @@ function SeriesChart(props) {
     return points.some((point) => getPlottedValue(point, field) !== null) && capitalizeText(comparison.label);
   });
   const bands = new Set(points.map((point) => classifyBand(point, measure)));
+  const hasUnreleased = points.some(({ absence }) => absence === 'unreleased');
   const legend = {
     current: measure.label,
     estimate: points.some((point) => point.estimatedSales) && 'Estimate, with folded hours',
@@ -114,7 +116,7 @@ function SeriesChart(props) {
     'previous-2': secondText,
     missing: points.some(isUnfinished) && 'Part only: lacks some stores, hours or days',
     'missing-band': bands.has('missing') && 'No data',
-    'folded-band': bands.has('folded') && 'Folded or zero',
+    'folded-band': bands.has('folded') && (hasUnreleased ? 'Not released yet, folded or zero' : ABSENCES.folded),
   };
   // The total includes the category breakdowns of days and weeks, which a finer query does not read.
   const drawnSum = points.reduce((sum, { row }) => sum + (row?.[measure.column] ?? 0), 0);
@@ -128,10 +130,11 @@ function SeriesChart(props) {
   const foldedText = hasAmount(results.totals.total, MEASURES.sales)
     ? `Too few shoppers in any one ${scope.grain === 'hour' ? 'hour. Try "By day".' : 'day.'}`
     : explainEmptyRange(stores, results.series);
+  const noticeText = isUnreleased(results.totals.total, measure) ? UNRELEASED_MESSAGE : foldedText;
   const isEstimated = scope.options.estimate === 'shown';
   const estimateButton = html`<span class="note">${problem} <button id="estimate" aria-pressed=${isEstimated}
     onClick=${() => updateView({ estimate: isEstimated ? '' : 'shown' })}>Estimate the folded hours</button></span>`;
-  return html`${isAllFolded && !legend.estimate && html`<p class="chart-notice">${foldedText}</p>`}
+  return html`${isAllFolded && !legend.estimate && html`<p class="chart-notice">${noticeText}</p>`}
     <${Chart} scope=${scope} points=${points} onSelect=${onSelect} />
     <footer>
       <${Legend} items=${legend} />${hourlessAmount !== 0 && note}${canEstimate(scope) && estimateButton}

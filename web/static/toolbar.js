@@ -1,5 +1,5 @@
 import { useLayoutEffect, useRef, useState } from 'preact/hooks';
-import { LOCATIONS, PRODUCTS } from './catalog.js';
+import { getName, LOCATIONS, PRODUCTS } from './catalog.js';
 import { PageLink, Select, Stepper } from './controls.js';
 import { formatRange } from './dates.js';
 import { FilterPath } from './filters.js';
@@ -7,7 +7,7 @@ import { nameRange, stepRange } from './grains.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { signOut } from './signin.js';
-import { COMPARISONS, checkRange, NAMED_RANGES, ROLLING_RANGES } from './view.js';
+import { COMPARISONS, checkRange, formatRangeName, NAMED_RANGES, WEEK_RANGES } from './view.js';
 
 // A date input reports a complete date after each keystroke, such as the 2nd on the way to the 29th.
 const TYPING_DELAY_MS = 600;
@@ -19,9 +19,14 @@ export const Brand = () => html`<h1 class="brand"><img src="static/icon.svg" alt
 function RangeSelect({ scope, catalog, updateView }) {
   const { options } = scope;
   const isCustom = options.from || options.to;
-  const rollingRanges = Object.entries(ROLLING_RANGES).map(([days, text]) => [`days:${days}`, text]);
+  // The URL can have a range that is no preset.
+  const names = [...Object.keys(NAMED_RANGES), ...WEEK_RANGES, options.range].filter(Boolean);
+  const presets = [
+    ...names.map((name) => [name, formatRangeName(name)]),
+    ...['1', '7', options.days].map((days) => [`days:${days}`, days === '1' ? 'Latest day' : `Latest ${days} days`]),
+  ];
   const customChoice = isCustom && { '': nameRange(catalog, scope) || 'Custom range' };
-  const choices = { ...NAMED_RANGES, ...Object.fromEntries(rollingRanges), ...customChoice };
+  const choices = { ...Object.fromEntries(presets), ...customChoice };
   /** @param {string} choice */
   function selectRange(choice) {
     const days = choice.split(':')[1] ?? '';
@@ -108,7 +113,8 @@ export function Toolbar(props) {
  */
 export function FilterBar(props) {
   const { scope, catalog, updateView } = props;
-  const groups = (catalog.store_groups ?? []).map(({ id, name }) => [id, `Against ${name || id}`]);
+  const groupIDs = [...catalog.members.store_group.keys(), scope.options.control].filter(Boolean);
+  const groups = groupIDs.map((id) => [id, `Against ${getName(catalog, 'store_group', id)}`]);
   const controlSelect = html`<${Select} name="control" label="Control group" value=${scope.options.control}
     options=${{ '': 'No control group', ...Object.fromEntries(groups) }}
     onChange=${(/** @type {string} */ control) => updateView({ control })} />`;

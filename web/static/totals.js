@@ -8,12 +8,21 @@ import {
   selectLeftOutStores,
   selectStores,
 } from './coverage.js';
-import { addDays, formatDay, formatRange } from './dates.js';
+import { formatDay, formatRange } from './dates.js';
 import { Absence, checkZero, FieldText, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
-import { capitalizeText, formatShare, getUncomparedShare, isBounded, MEASURES, readFigure } from './measures.js';
+import {
+  capitalizeText,
+  countsOnlyReturns,
+  formatShare,
+  getUncomparedShare,
+  isBounded,
+  MEASURES,
+  readFigure,
+} from './measures.js';
 import { awaitsReturns } from './queries.js';
+import { FoldingBadge, mayLackChosenSales } from './weeks.js';
 
 /** A like-for-like change that covers at least this share of sales needs no caveat. */
 const WHOLE_SHARE = 0.9995;
@@ -66,13 +75,15 @@ export function ComparisonLines({ row, measure, comparison, partialComparisons, 
 }
 
 /**
- * Returns the row by return date that a measure is compared in, or an empty one. A day's refunds paid are compared only
- * once it has closed, so without any on either side, only net sales have a change.
+ * Returns the row by return date that a measure is compared in. A day's refunds paid are compared only once it has
+ * closed, so without any on either side, only net sales have a change.
  * @type {(row: Row | undefined, measure: Measure) => Row}
  */
 function selectReturnDateRow(row = {}, measure) {
   const hasRefunds = Object.keys(row).some((name) => /^refund_cents_(current|previous)_total/.test(name) && row[name]);
-  return hasRefunds || measure === MEASURES.net ? row : {};
+  const names = row.refund_cents ? ['', '_low', '_high'].map((bound) => measure.column + bound) : [];
+  const uncomparedRow = Object.fromEntries(names.map((name) => [name, row[name]]));
+  return hasRefunds || measure === MEASURES.net ? row : uncomparedRow;
 }
 
 /**
@@ -153,28 +164,15 @@ function describeLeftOutHours(stores, { has_ended }) {
   return rules.length > 0 ? `Both periods leave out any ${rules.join('; any ')}. ` : '';
 }
 
-/**
- * Reports whether a measure of result is 0 only so far, because returns that may belong to it wait for their batch.
- * @type {(result: Result, measure: Measure, catalog: Catalog) => boolean}
- */
-export function hasOnlyUnreleasedReturns({ total, query, status, pending_return_store_count }, measure, catalog) {
-  const isRevisable =
-    query.refund_basis === 'sale_date' && addDays(query.to, catalog.correction_window_days) >= catalog.latestDay;
-  const isZero = Boolean(measure.hasReturns) && measure !== MEASURES.net && !hasAmount(total, MEASURES.returns);
-  return isZero && pending_return_store_count > 0 && (isRevisable || status === 'partial');
-}
-
 /** @param {PanelProps} props */
-export function Totals({ results: { totals, returnDate }, stores, scope, catalog, view, updateView }) {
+export function Totals({ results, stores, scope, catalog, view, updateView }) {
+  const { totals, returnDate } = results;
+  const mayLackSales = mayLackChosenSales(results, scope);
   const isAwaiting = awaitsReturns(scope, catalog);
   const { total } = totals;
   const isEmpty = !hasAmount(total, MEASURES.sales) && !hasAmount(total, MEASURES.returns);
   const reason = isEmpty ? checkZero(classifyAbsence(stores, totals), total, MEASURES.sales) : 'zero';
-  /** @param {Measure} measure */
-  function getAbsence(measure) {
-    if (reason !== 'zero') return reason;
-    return hasOnlyUnreleasedReturns(totals, measure, catalog) ? 'unreleased' : '';
-  }
+  const absence = reason === 'zero' ? '' : reason;
   const leftOutHours = describeLeftOutHours(stores, totals);
   const partialComparisons = listPartialComparisons(stores, scope, Boolean(leftOutHours));
   /** @type {(entry: [string, Measure], index: number) => Markup} */
@@ -182,7 +180,8 @@ export function Totals({ results: { totals, returnDate }, stores, scope, catalog
     aria-pressed=${name === view.options.measure} aria-keyshortcuts=${index + 1}
     onClick=${() => updateView({ measure: name })}>
     <span class="total-label">${measure.label}</span>
-    <${TotalFigures} ...${{ total, measure, scope, partialComparisons }} absence=${getAbsence(measure)}
+    ${mayLackSales && !measure.isRatio && !countsOnlyReturns(measure) && html`<${FoldingBadge} />`}
+    <${TotalFigures} ...${{ total, measure, scope, partialComparisons, absence }}
       returnDateRow=${isAwaiting && measure.hasReturns ? selectReturnDateRow(returnDate?.total, measure) : undefined} />
   </button>`;
   /** @type {Markup[]} */

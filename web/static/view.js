@@ -2,8 +2,8 @@
 
 import { ATTRIBUTE_PREFIX } from './catalog.js';
 import { addDays, containsDay, countDays, isValidDay, shiftRange } from './dates.js';
-import { GRAINS, isGrainAvailable } from './grains.js';
-import { MEASURES } from './measures.js';
+import { GRAINS, getWeekdayIndex, isGrainAvailable } from './grains.js';
+import { capitalizeText, MEASURES } from './measures.js';
 
 export const MAX_RANGE_DAYS = 1500;
 
@@ -23,14 +23,30 @@ export const NAMED_RANGES = {
   last_year: 'Last fiscal year',
 };
 
+/** The range parameter also takes these names of the API, which end yesterday or with last week. */
+const COUNTED_RANGE = /^last_([1-9]\d{0,2})_(day|week)s$/;
+
+/** The long presets are whole weeks, because stores name most slow categories only once a week. */
+export const WEEK_RANGES = ['last_4_weeks', 'last_13_weeks', 'last_52_weeks'];
+
 /** The values of the days parameter. These ranges end on the latest day with data. */
-export const ROLLING_RANGES = {
-  1: 'Latest day',
-  7: 'Last 7 days',
-  28: 'Last 28 days',
-  91: 'Last 91 days',
-  364: 'Last 364 days',
-};
+const ROLLING_DAY_COUNTS = ['1', '7', '28', '91', '364'];
+
+/** @param {string} name A value of the range parameter. */
+export const formatRangeName = (name) =>
+  NAMED_RANGES[/** @type {'today'} */ (name)] ?? capitalizeText(name.replaceAll('_', ' '));
+
+/**
+ * Returns the dates of a value of the range parameter, as the API resolves it.
+ * @type {(name: string, catalog: Catalog) => DayRange | undefined}
+ */
+export function resolveRangeName(name, catalog) {
+  const [, count, unit] = name.match(COUNTED_RANGE) ?? [];
+  if (!unit) return catalog.ranges[name];
+  const today = catalog.ranges.today.to;
+  const end = unit === 'week' ? addDays(today, -getWeekdayIndex(catalog, today)) : today;
+  return { from: addDays(end, -Number(count) * (unit === 'week' ? 7 : 1)), to: addDays(end, -1) };
+}
 
 /** @type {Record<string, string>} */
 export const COMPARISONS = {
@@ -46,7 +62,7 @@ export const COMPARISONS = {
  * @type {Record<string, string[]>}
  */
 export const CHOICES = {
-  days: ['7', ...Object.keys(ROLLING_RANGES)],
+  days: ['7', ...ROLLING_DAY_COUNTS],
   range: ['', ...Object.keys(NAMED_RANGES)],
   measure: Object.keys(MEASURES),
   grain: ['', ...Object.keys(GRAINS)],
@@ -85,7 +101,8 @@ export function parseView(search) {
   const view = { options: {}, filter: {}, invalidParameters: [], unknownParameters: [] };
   for (const name of OPTIONS) {
     const value = parameters.get(name) ?? '';
-    const isValid = DATES.includes(name) ? isValidDay(value) : (CHOICES[name]?.includes(value) ?? true);
+    const isChoice = (CHOICES[name]?.includes(value) ?? true) || (name === 'range' && COUNTED_RANGE.test(value));
+    const isValid = DATES.includes(name) ? isValidDay(value) : isChoice;
     if (value && !isValid) view.invalidParameters.push([name, value]);
     view.options[name] = isValid ? value : (CHOICES[name]?.[0] ?? '');
   }
@@ -120,9 +137,10 @@ export function applyChanges(search, changes) {
 }
 
 /** @type {(view: View, catalog: Catalog) => DayRange} */
-function resolveRange({ options: { from, to, range, days } }, { ranges, latestDay }) {
+function resolveRange({ options: { from, to, range, days } }, catalog) {
+  const { latestDay } = catalog;
   if (from || to) return { from: from || to, to: to || from };
-  return ranges[range] ?? { from: addDays(latestDay, 1 - Number(days)), to: latestDay };
+  return resolveRangeName(range, catalog) ?? { from: addDays(latestDay, 1 - Number(days)), to: latestDay };
 }
 
 /** @type {(choice: string, range: DayRange) => Comparison[]} */

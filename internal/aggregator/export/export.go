@@ -10,6 +10,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/jsonreply"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -34,8 +35,11 @@ var (
 )
 
 // WriteReadable writes the result of query with the names in catalog. f must come from FindReadableFormat.
-func (f Format) WriteReadable(w io.Writer, query *model.Query, result *model.Result, catalog *chain.Catalog) error {
-	return f.writeReadable(w, buildReadableSheet(query, result, catalog))
+// today is the chain's business date, which decides whether a row can still get returns.
+func (f Format) WriteReadable(
+	w io.Writer, query *model.Query, result *model.Result, catalog *chain.Catalog, today cell.Day,
+) error {
+	return f.writeReadable(w, buildReadableSheet(query, result, catalog, today))
 }
 
 // FindReadableFormat is FindFormat for the formats that have a readable layout.

@@ -193,7 +193,7 @@ func BenchmarkWrite(b *testing.B) {
 		for _, format := range []export.Format{export.CSV, export.Parquet, export.XLSX} {
 			runBenchmark(format.Name, func() error { return format.Write(io.Discard, query, result) })
 			runBenchmark("readable-"+format.Name, func() error {
-				return format.WriteReadable(io.Discard, query, result, &chain.Catalog{})
+				return format.WriteReadable(io.Discard, query, result, &chain.Catalog{}, 0)
 			})
 		}
 	}

@@ -36,7 +36,7 @@ func TestReadableCSVHasEveryVersion(t *testing.T) {
 	for _, size := range []struct{ storeCount, rowCount, expectedRowCount int }{{3, 2, 2}, {9000, 50, 50}, {9000, 1, 1}} {
 		result := resulttest.BuildLarge(size.storeCount, size.rowCount)
 		result.From, result.To = "2027-01-07", "2027-01-07"
-		e := readableExample{&model.Query{}, result, &chain.Catalog{}}
+		e := readableExample{query: &model.Query{}, result: result, catalog: &chain.Catalog{}}
 		records, err := csv.NewReader(bytes.NewReader(e.encodeAs(t, export.CSV))).ReadAll()
 		if err != nil {
 			t.Fatal(err)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/measures"
 	"github.com/storesum/storesum/internal/refusal"
@@ -86,7 +87,7 @@ func (l *Lift) GetSummary() *model.Result {
 
 // WriteLift writes one row for each measure. f must come from FindReadableFormat. The page computes the same lift from
 // its batch in web/static/lift.js, so change both together.
-func (f Format) WriteLift(w io.Writer, lift *Lift, catalog *chain.Catalog) error {
+func (f Format) WriteLift(w io.Writer, lift *Lift, catalog *chain.Catalog, today cell.Day) error {
 	s := &sheet{query: &lift.Queries[0], result: lift.GetSummary(), rowCount: len(liftMeasures)}
 	measures := column{name: "Measure"}
 	for index, measure := range liftMeasures {
@@ -95,8 +96,10 @@ func (f Format) WriteLift(w io.Writer, lift *Lift, catalog *chain.Catalog) error
 	}
 	s.columns = []column{measures}
 	notes := []column{{name: "Report status", labels: []string{s.result.Status}, codes: make([]uint32, s.rowCount)}}
+	hasUnknownReturns := false
 	for index, sideName := range sideNames {
-		side := buildReadableSheet(&lift.Queries[index], lift.Results[index], catalog)
+		side := buildReadableSheet(&lift.Queries[index], lift.Results[index], catalog, today)
+		hasUnknownReturns = hasUnknownReturns || side.hasUnknownReturns
 		changeHeader := measureName{measure: "sales_cents", statistic: "_change_bp"}.formatHeader(s.query)
 		changes := side.transposeMeasures(strings.Replace(changeHeader, "Sales", sideName, 1), "_change_bp")
 		// Returns that are still arriving lower both changes alike, which cancels only in the lift.
@@ -119,7 +122,8 @@ func (f Format) WriteLift(w io.Writer, lift *Lift, catalog *chain.Catalog) error
 		for _, measure := range liftMeasures {
 			test, control := getGrowth(lift.Results[0], measure, bounds[0]), getGrowth(lift.Results[1], measure, bounds[1])
 			value := model.Null
-			if test >= 0 && control > 0 {
+			isUnknown := hasUnknownReturns && (measureName{measure: measure}).countsOnlyReturns()
+			if test >= 0 && control > 0 && !isUnknown {
 				value = int64(math.Round((test/control - 1) * basisPoints))
 			}
 			c.values = append(c.values, value)

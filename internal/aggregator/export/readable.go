@@ -26,6 +26,7 @@ var readableTypes = map[string]valueType{
 type readableBuilder struct {
 	sheet
 	catalog *chain.Catalog
+	today   cell.Day
 	// dimensions holds a copy of the result's, with sheet.rowCount codes each.
 	dimensions   []model.DimensionColumn
 	stores       []*coveredStore
@@ -33,17 +34,21 @@ type readableBuilder struct {
 	// coverages and hasAmounts are indexed by row.
 	coverages  []*rowCoverage
 	hasAmounts []bool
+	// returnNotes is indexed by row. It is empty unless the row's returns are unknown.
+	returnNotes []string
 	// These are the results of checkFilters.
 	filterNote       string
 	isSelectionEmpty bool
 }
 
-func buildReadableSheet(query *model.Query, result *model.Result, catalog *chain.Catalog) *sheet {
-	b := &readableBuilder{sheet: sheet{query: query, result: result}, catalog: catalog}
+func buildReadableSheet(query *model.Query, result *model.Result, catalog *chain.Catalog, today cell.Day) *sheet {
+	b := &readableBuilder{sheet: sheet{query: query, result: result}, catalog: catalog, today: today}
 	b.stores, b.hasStoreRows = b.listCoveredStores(), result.GetDimension(model.DimensionStore) != nil
 	b.filterNote, b.isSelectionEmpty = b.checkFilters()
 	b.extendDimensions()
 	b.coverages, b.hasAmounts = b.listRowCoverages(), b.listRowsWithAmounts()
+	b.returnNotes = b.listReturnNotes()
+	b.hasUnknownReturns = slices.ContainsFunc(b.returnNotes, func(note string) bool { return note != "" })
 	for _, dimension := range b.dimensions {
 		b.addDimension(dimension)
 	}

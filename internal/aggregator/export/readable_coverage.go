@@ -76,8 +76,12 @@ type coveredStore struct {
 // rowCoverage is the coverage of the stores and days of one row.
 type rowCoverage struct {
 	isPartial, isUnverified bool
-	comparisonNote          string
-	note                    string
+	// isRevisable is set if a pending return can be of a sale on one of the days.
+	isRevisable bool
+	// openedDay is the first day of the oldest store, or 0 if that is unknown.
+	openedDay      cell.Day
+	comparisonNote string
+	note           string
 	// absence applies if the row has no amounts.
 	absence string
 }
@@ -233,7 +237,9 @@ func (b *readableBuilder) computeRowCoverage(
 	var storeCounts [causeKindCount]int
 	var notes, unverified []string
 	absenceKind, hasStarted, tradingCount, lackingCount := causeKindCount, false, 0, 0
+	row.openedDay, row.isRevisable = cell.MaxDay, b.isRevisableDay(days[len(days)-1])
 	for _, store := range stores {
+		row.openedDay = min(row.openedDay, *cmp.Or(store.Opened, new(cell.Day)))
 		isStoreTrading := slices.ContainsFunc(days, store.IsTradingDay)
 		storeKind := causeKindCount
 		hasStarted = hasStarted || isStoreTrading && days[0] < store.firstUnreleasedDay &&

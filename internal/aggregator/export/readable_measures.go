@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/measures"
 )
 
@@ -135,10 +136,16 @@ func (b *readableBuilder) addMeasures() (isBounded []bool) {
 		if b.isZeroWithoutRow(name, &measure) {
 			b.fillAbsentRows(values)
 		}
+		if name.statistic == "_total_change" && name.bound == "" && measure.Total != model.Null {
+			b.fillNewStoreChanges(name, values)
+		}
 		if isOwnFigure && name.hasReturns() {
 			b.removeUnverifiedZeros(values)
 		}
-		if !isOwnFigure && name.bound == "" && name.hasReturns() && name.measure != "net_cents" {
+		if name.countsOnlyReturns() {
+			b.removeUnknownReturns(name, values)
+		}
+		if !isOwnFigure && name.bound == "" && name.countsOnlyReturns() {
 			b.removeUncomparedReturns(name, values)
 		}
 		if b.isSelectionEmpty {
@@ -175,21 +182,21 @@ func (b *readableBuilder) removeUnprovenZeros(values []int64) {
 	}
 }
 
-func (b *readableBuilder) removeUnverifiedZeros(values []int64) {
-	for _, rowIndex := range b.result.UnverifiedRows {
-		if rowIndex < b.result.RowCount && values[rowIndex] == 0 {
-			values[rowIndex] = model.Null
-		}
+// fillNewStoreChanges gives a row whose stores all opened after the earlier range its compared value as its change, as
+// the total has it. While a day is open, the engine leaves a side without cells null.
+func (b *readableBuilder) fillNewStoreChanges(name measureName, values []int64) {
+	current := b.result.GetMeasure(name.measure + "_current_total" + name.comparison)
+	if current == nil || name.isRatio() {
+		return
 	}
-}
-
-// removeUncomparedReturns empties each 0 of a compared column in a partial row, unless it has a bound. The refunds paid
-// on an open day are on neither side.
-func (b *readableBuilder) removeUncomparedReturns(name measureName, values []int64) {
-	high := b.result.GetMeasure(name.measure + name.statistic + "_high" + name.comparison)
-	for rowIndex := range b.result.RowCount {
-		if values[rowIndex] == 0 && b.coverages[rowIndex].isPartial && (high == nil || high.Values[rowIndex] == model.Null) {
-			values[rowIndex] = model.Null
+	offset := b.query.CompareDays
+	if name.comparison != "" {
+		offset = b.query.AlsoCompareDays
+	}
+	lastEarlierDay := parseDayRange(b.result.From, b.result.To).Last - cell.Day(offset)
+	for rowIndex, value := range current.Values {
+		if values[rowIndex] == model.Null && b.coverages[rowIndex].openedDay > lastEarlierDay {
+			values[rowIndex] = value
 		}
 	}
 }

@@ -28,8 +28,6 @@ const returnsNote = "Returns by sale date arrive for weeks, so recent ones compa
 const unverifiedNote = "Unverified, usually until the tills' control totals are sent, " +
 	"after a replay if data was lost: %s"
 
-const pendingReturnsNote = "A selected store has returns that it has not sent yet"
-
 // comparesReturnsBySaleDate reports whether result needs returnsNote.
 func comparesReturnsBySaleDate(query *model.Query, result *model.Result) bool {
 	return query.RefundBasis != "return_date" && slices.ContainsFunc(result.Measures, func(c model.MeasureColumn) bool {
@@ -95,20 +93,21 @@ func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
 func (b *readableBuilder) addCoverageNotes() {
 	type noteKey struct {
 		*rowCoverage
-		hasAmounts, awaitsReturns bool
+		hasAmounts bool
+		returnNote string
 	}
 	var notes []string
 	codes, codesByKey := make([]uint32, b.rowCount), map[noteKey]uint32{}
 	for rowIndex, coverage := range b.coverages {
-		key := noteKey{coverage, b.hasAmounts[rowIndex], b.hasUnprovenZeroReturns(rowIndex)}
+		key := noteKey{coverage, b.hasAmounts[rowIndex], b.returnNotes[rowIndex]}
 		code, found := codesByKey[key]
 		if !found {
 			note := coverage.note
 			if !key.hasAmounts && !strings.HasPrefix(note, coverage.absence) {
 				note = strings.Replace(coverage.absence+"; "+note, "; All received", "", 1)
 			}
-			if key.awaitsReturns {
-				note += "; " + pendingReturnsNote
+			if key.returnNote != "" {
+				note += "; " + key.returnNote
 			}
 			if b.isSelectionEmpty {
 				note = b.filterNote
@@ -127,14 +126,14 @@ func (b *readableBuilder) addCoverageNotes() {
 func (b *readableBuilder) describeLeftOutStores(stores []*coveredStore) string {
 	var notes []string
 	addNote := func(format string, offset int, set model.StoreSet) {
-		var ids []string
+		var names []string
 		for index := 0; index < len(stores) && len(set) > 0; index++ {
 			if set.Contains(stores[index].code) {
-				ids = append(ids, stores[index].ID)
+				names = append(names, cmp.Or(stores[index].Name, stores[index].ID))
 			}
 		}
-		if len(ids) > 0 {
-			notes = append(notes, fmt.Sprintf(format, formatCount(offset, "day"), formatMembers(ids, nil)))
+		if len(names) > 0 {
+			notes = append(notes, fmt.Sprintf(format, formatCount(offset, "day"), formatMembers(names, nil)))
 		}
 	}
 	for index, offset := range []int{b.query.CompareDays, b.query.AlsoCompareDays} {
@@ -155,15 +154,6 @@ func (b *readableBuilder) addComparisonNotes() {
 		codes[rowIndex] = codesByNote[coverage.comparisonNote]
 	}
 	b.addTextColumn("Comparison note", notes, codes)
-}
-
-// hasUnprovenZeroReturns reports whether a result's row has no returns by sale date while returns wait for their
-// batch. A result names neither the stores nor the sale days of those, so any such row may have one.
-func (b *readableBuilder) hasUnprovenZeroReturns(rowIndex int) bool {
-	return b.result.Coverage.PendingReturnStoreCount > 0 && b.query.RefundBasis != "return_date" &&
-		rowIndex < b.result.RowCount && slices.ContainsFunc(b.result.Measures, func(column model.MeasureColumn) bool {
-		return (column.Name == "refund_cents" || column.Name == "refund_units") && column.Values[rowIndex] == 0
-	})
 }
 
 func (b *readableBuilder) addRowStatuses() {

@@ -13,6 +13,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/export"
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
 	"github.com/storesum/storesum/internal/calendar"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -21,12 +22,13 @@ type readableExample struct {
 	query   *model.Query
 	result  *model.Result
 	catalog *chain.Catalog
+	today   cell.Day
 }
 
 func buildReadableExample() readableExample {
 	query, result := resulttest.BuildExample()
 	result.Dimensions[2].Name, result.Dimensions[2].Labels = "hour", []string{"2027-01-07T07", "2027-01-07T14"}
-	return readableExample{query, result, &chain.Catalog{
+	return readableExample{query: query, result: result, catalog: &chain.Catalog{
 		Regions:     []chain.Named{{ID: "north"}},
 		Stores:      []chain.Store{{Named: chain.Named{ID: "S0"}, Calendar: calendar.Calendar{{TimeZone: "UTC"}}}},
 		Departments: []chain.Department{{}},
@@ -40,7 +42,7 @@ func buildReadableExample() readableExample {
 func (e readableExample) encodeAs(t rapid.TB, format export.Format) []byte {
 	t.Helper()
 	var output bytes.Buffer
-	if err := format.WriteReadable(&output, e.query, e.result, e.catalog); err != nil {
+	if err := format.WriteReadable(&output, e.query, e.result, e.catalog, e.today); err != nil {
 		t.Fatal(err)
 	}
 	return output.Bytes()
@@ -68,6 +70,7 @@ func TestAmountsAreExactInEveryCurrency(t *testing.T) {
 
 func TestZeroIsKeptOnlyWhereItIsExact(t *testing.T) {
 	e := buildReadableExample()
+	e.result.Coverage.PendingReturnStoreCount = 0
 	e.result.Measures = []model.MeasureColumn{
 		{Name: "refund_cents", Values: []int64{0, 0, 5}}, {Name: "refund_cents_share_bp", Values: []int64{0, 0, 10_000}},
 		{Name: "refund_cents_high", Values: []int64{0, 5, 5}},

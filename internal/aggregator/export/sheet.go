@@ -11,6 +11,9 @@ import (
 
 // sheet is a typed table, which a layout builds and a format writes.
 type sheet struct {
+	// hasUnknownReturns is set if a row's returns are empty in place of an unproven 0.
+	hasUnknownReturns bool
+
 	query    *model.Query
 	result   *model.Result
 	columns  []column

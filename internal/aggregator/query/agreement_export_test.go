@@ -24,7 +24,7 @@ func TestComparisonAgreesWithTwoPlainQueries(t *testing.T) {
 	query.CheckComparisons(t, func(q *model.Query, result *model.Result, catalog *chain.Catalog) ([][][]string, string) {
 		encodeResult := func(format export.Format) *bytes.Reader {
 			var output bytes.Buffer
-			requireNoError(format.WriteReadable(&output, q, result, catalog))
+			requireNoError(format.WriteReadable(&output, q, result, catalog, 0))
 			return bytes.NewReader(output.Bytes())
 		}
 		content := encodeResult(export.Parquet)

@@ -132,8 +132,8 @@ func TestOnlyOpenStoresCountAsBehind(t *testing.T) {
 		{&chain.Store{Opened: new(today + 1)}, 0},
 		{&chain.Store{Closed: new(today - 1)}, 0},
 	}
-	if count := countBehindStores(progress, now); count != 2 {
-		t.Errorf("count = %d, expected 2", count)
+	if openCount, behindCount := countOpenStores(progress, now); openCount != 3 || behindCount != 2 {
+		t.Errorf("openCount = %d and behindCount = %d, expected 3 and 2", openCount, behindCount)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/export"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/queryflags"
 )
@@ -46,7 +48,7 @@ func (h *handler) answerExport(e *exchange) (outcome string, err error) {
 	}
 	name := "storesum_" + cmp.Or(strings.Join(request.GroupBy, "-"), "total")
 	return result.Status, e.writeFile(name, format, result, func(writer io.Writer) error {
-		return format.WriteReadable(writer, request, result, e.getCaller().GetScope().Catalog)
+		return format.WriteReadable(writer, request, result, e.getCaller().GetScope().Catalog, h.getChainDate(e))
 	})
 }
 
@@ -73,8 +75,13 @@ func (h *handler) answerLift(
 	}
 	summary := lift.GetSummary()
 	return summary.Status, e.writeFile("storesum_lift", format, summary, func(writer io.Writer) error {
-		return format.WriteLift(writer, lift, e.getCaller().GetScope().Catalog)
+		return format.WriteLift(writer, lift, e.getCaller().GetScope().Catalog, h.getChainDate(e))
 	})
+}
+
+// getChainDate returns the business date of the chain's median store.
+func (h *handler) getChainDate(e *exchange) cell.Day {
+	return e.getCaller().GetScope().Catalog.GetToday(h.Clock.GetTime(), func(*chain.Store) bool { return true })
 }
 
 // readExportQuery returns the query in the body of a POST, or in the parameters of a GET.

@@ -31,7 +31,15 @@ func registerMetrics(config Config) *queryMetrics {
 		Name: "storesum_stores_behind",
 		Help: "Open stores in this node's shards that have not released up to 2 hours ago.",
 	}, func() float64 {
-		return float64(countBehindStores(listProgress(listHeldSnapshots(config.Node)), config.Clock.GetTime()))
+		_, behindCount := countOpenStores(listProgress(listHeldSnapshots(config.Node)), config.Clock.GetTime())
+		return float64(behindCount)
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "storesum_stores_open",
+		Help: "Open stores in this node's shards, of which storesum_stores_behind counts a part.",
+	}, func() float64 {
+		openCount, _ := countOpenStores(listProgress(listHeldSnapshots(config.Node)), config.Clock.GetTime())
+		return float64(openCount)
 	})
 	return &queryMetrics{
 		count: factory.NewCounterVec(prometheus.CounterOpts{
@@ -60,15 +68,19 @@ func (m *queryMetrics) recordOutcome(outcome string, duration time.Duration) {
 	m.duration.Observe(duration.Seconds())
 }
 
-func countBehindStores(progress []storeProgress, now time.Time) (count int) {
+func countOpenStores(progress []storeProgress, now time.Time) (openCount, behindCount int) {
 	deadline := now.Add(-behindThreshold)
 	day := cell.GetDay(deadline.UTC())
 	for _, p := range progress {
 		// The store's own date is within a day of the UTC date.
 		isOpen := p.store.IsTradingDay(day-1) && p.store.IsTradingDay(day) && (!p.store.Removed || p.releasedThrough > 0)
-		if isOpen && p.releasedThrough < deadline.Unix() {
-			count++
+		if !isOpen {
+			continue
+		}
+		openCount++
+		if p.releasedThrough < deadline.Unix() {
+			behindCount++
 		}
 	}
-	return count
+	return openCount, behindCount
 }
