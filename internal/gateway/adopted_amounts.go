@@ -91,9 +91,6 @@ func (e *engine) matchAdoptedAmounts(r, sale *link.Record) error {
 func (e *engine) describeBalanceRecord(r, sale *link.Record) {
 	current, amount := &e.state.Recovery, r.SumLines()
 	isPromptRefund := r.Kind == link.KindVoid && sale != nil && current.mayHold(sale) && e.links.IsPromptVoid(r, sale)
-	if r.Kind == link.KindReturnVoid && sale != nil {
-		current.AddReversal(sale.Day, -amount.Cents)
-	}
 	switch negated := (basket.Amount{}).Subtract(amount); {
 	case r.Kind == link.KindCancellation && sale != nil:
 		current.AddPromptVoid(r.SaleDay, amount, false)

@@ -118,10 +118,6 @@ func (e *engine) findDerivedCopy(added *link.Record, transaction *pos.Transactio
 		copies, err = e.listWatchedCopies(added, transaction)
 	case added.Time-secondsPerMinute < e.state.LatestImportedTime:
 		copies, err = e.listIndexedCopies(anyImport, getAmountsKey(added), added.IsWatched)
-		copies = slices.DeleteFunc(copies, func(other *link.Record) bool { // Within one lettered series, the ids decide.
-			spelling := getIDSpelling(other.ID)
-			return !other.HasDerivedID && isLetteredSeries(spelling.series) && spelling == getIDSpelling(added.ID)
-		})
 	}
 	if err != nil || len(copies) == 0 {
 		return nil, err
@@ -266,22 +262,23 @@ func (e *engine) isImportedVoid(entry *RejectedEntry) (bool, error) {
 // recorded under an id of another origin.
 func (e *engine) addPossibleOriginalDays(entry *RejectedEntry, originalID string) {
 	origin, dates := originTill, listDerivedDates(originalID)
-	switch {
-	case entry.HasDerivedID:
-		origin = originImport
-	case entry.IsWatched:
-		origin = originWatcher
-	case entry.Sequence <= e.state.Unmarked.LastRejection && getIDSpelling(originalID).hasDerivedForm():
-		origin = originUnmarked
-	case entry.isAnyVoid(): // The date in a till's id is too weak a reason to let a void be lost.
-		dates = nil
-	}
 	instant, _ := e.store.Calendar.GetDayBounds(entry.Day)
 	if entry.Transaction != nil {
 		instant = entry.Transaction.Time
 	}
+	switch unmarked := &e.state.Unmarked; {
+	case entry.HasDerivedID:
+		origin = originImport
+	case entry.IsWatched:
+		origin = originWatcher
+	case entry.Sequence <= unmarked.LastRejection:
+		origin = unmarked.getOrigin(e.getDay(instant.Unix()), entry.RejectedAt.Sub(instant))
+	}
+	if origin&(originTill|anyUnknown) != 0 && entry.isAnyVoid() {
+		dates = nil // The date in a till's id is too weak a reason to let a void be lost.
+	}
 	days := e.getOriginalDays(dates, instant.Unix(), origin)
-	for day := range e.selectOriginDays(days, newRefundSource(origin, entry.ID, originalID)).iterateDays {
+	for day := range e.selectOriginDays(days, origin).iterateDays {
 		if !slices.Contains(entry.RevisedDays, day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) {
 			entry.RevisedDays, entry.HidesNoAmount, e.rejected.needsSnapshot = append(entry.RevisedDays, day), false, true
 		}

@@ -85,7 +85,7 @@ func (e *engine) markDifferingRefunds() {
 		}
 		differingDays.add(day, day)
 		switch {
-		case e.state.Origins[day].Origins&anyImport != 0:
+		case e.state.Origins[day].Origins&originImport != 0:
 		case downtimeDays.contains(day) || !e.hasLanes(day) && e.state.UnverifiedDays.contains(day):
 			e.markMissingRefunds(daySet{{First: day, Last: day}})
 		case e.state.UnmatchedRefundDays.contains(day) && e.state.Recovery.IsProven(day) &&

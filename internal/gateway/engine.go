@@ -174,7 +174,6 @@ func (e *engine) buildSummary() *wire.Summary {
 		ClosedDay:         int32(e.builder.closedDay),
 		LaneRevision:      e.store.GetLaneRevision(),
 		LaneDigest:        chain.HashLanes(e.store.Lanes),
-		UnmarkedThrough:   int32(e.state.Lanes.UnmarkedThrough),
 		LongerWindowDays:  int32(e.state.LongerWindowDays),
 		LongerWindowEnd:   e.state.LongerWindowEnd,
 	}

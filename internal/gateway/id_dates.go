@@ -18,6 +18,8 @@ import (
 // minDatedIDCount is the number of ids from which their dates cannot be consecutive receipt numbers.
 const minDatedIDCount = 10
 
+const decimalDigits = "0123456789"
+
 var idDateLayouts = [...]string{receipt.IDDateLayout, "02012006", "01022006"}
 
 // dateField locates a date within an id.

@@ -252,10 +252,6 @@ func (e *engine) ingestLine(
 	if isRejection(err) && (arrived.isFromLane || arrived.mayReuseID) {
 		idSuffix, err = e.judgeTakenID(&transaction, err, arrived)
 	}
-	if existing != nil && !hasDerivedID && !line.HasDerivedID &&
-		e.state.Unmarked.noteTillID(existing.ID, e.getDay(existing.Time)) {
-		e.needsCheckpoint = true // The log has no record of a duplicate.
-	}
 	if existing != nil || err != nil {
 		return existing, err
 	}
@@ -265,7 +261,7 @@ func (e *engine) ingestLine(
 	e.fillRecord(added, &transaction, prepared.lines, arrived.now)
 	added.ID, added.SuffixBytes = line.ID+idSuffix, len(idSuffix)
 	added.HasDerivedID, added.IsWatched = hasDerivedID, line.HasDerivedID && !hasDerivedID
-	added.IsFromOldOutbox = arrived.isFromOldOutbox() && !line.HasDerivedID && getIDSpelling(added.ID).isDatedDerivable()
+	added.IsFromOldOutbox = arrived.confirmation.IsEstimate && !line.HasDerivedID
 	if added.Kind != link.KindSale {
 		added.OriginalID = originalID
 	}

@@ -22,7 +22,7 @@ func BenchmarkTakeover(b *testing.B) {
 	for b.Loop() {
 		s.replaceDisk(nil)
 		s.syncAsNewProcess()
-		header := lane.Header{Lane: s.a.laneID, Outbox: s.a.id, IsRestart: true}
+		header := lane.Header{Version: lane.Version, Lane: s.a.laneID, Outbox: s.a.id, IsRestart: true}
 		for transactions := range slices.Chunk(s.a.lines, batchLineCount) {
 			b.StopTimer()
 			lines := encodeLines(b, transactions)

@@ -35,12 +35,9 @@ type laneState struct {
 	// in Unix seconds.
 	MalformedTimes map[uint64]int64 `json:"malformed_times,omitempty"`
 	Verdicts       sharedVerdicts   `json:"verdicts,omitzero"`
-	// UnmarkedThrough is the last day of which a gateway of 0.5.0 may have judged a line, or 0. It has marked no
-	// rejection, and noted no window.
+	// UnmarkedThrough is read only by the migration to version 10. It is the last day of which a gateway of 0.5.0 may
+	// have judged a line.
 	UnmarkedThrough cell.Day `json:"unmarked_through,omitzero"`
-	// UnmarkedTime is the last time at which 0.5.0 is known to have run on this disk, in Unix seconds, or 0. If 0.5.0 has
-	// removed a rejected entry, it is over maxClaimLag later, so that each relay is behind until it claims again.
-	UnmarkedTime int64 `json:"unmarked_time,omitempty"`
 	// WindowDays is the correction window as of the last noteWindowEdit, or 0.
 	WindowDays int `json:"window_days,omitempty"`
 	// UnexpectedDays have a line of a lane that is not expected on them, or may lack a direct post that failed. The next
@@ -233,7 +230,6 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 	e.discardLaneClaims()
 	lanes.DiscardedClaims = nil // The adopted cells can have later lines.
 	e.adoptVerdicts(&adopted)
-	e.adoptUnmarkedDays(a.base)
 	e.limitClearing(adopted.gaps[wire.Gap_CLEARED], adopted.releasedThrough)
 	for day := range adopted.gaps[wire.Gap_CLEARED].intersect(adopted.gaps[wire.Gap_MISSING_LANE]).iterateDays {
 		e.setClearedThrough(day, 0) // A lane has gone missing since the clearing, whose time is not known.

@@ -26,8 +26,6 @@ type testOutbox struct {
 	watchedID string
 	// hasFileSource makes it the outbox of a relay that watches files, and hasDerivedIDs marks all its lines.
 	hasFileSource, hasDerivedIDs bool
-	// isOfProtocol1 makes it an outbox of release 0.5.0.
-	isOfProtocol1 bool
 }
 
 // laneStore is a testStore with the lanes "a" and "b".
@@ -69,9 +67,6 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 		header.Confirmations, header.CopyCount = o.confirmations[header.First:], 2
 	}
 	header.IsSignOff, header.HasFileSource = through.After(s.clock.now), o.hasFileSource
-	if o.isOfProtocol1 {
-		header = header.ConvertToVersion1()
-	}
 	lines := encodeLines(s.t, o.lines[header.First:])
 	for index := range lines {
 		lines[index].HasDerivedID = o.hasDerivedIDs || o.watchedID != "" && lines[index].ID == o.watchedID
@@ -81,7 +76,7 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 		s.t.Fatalf("IngestLane(%+v) = %+v, %v", header, report, err)
 	}
 	o.doubts = report.Doubts
-	if o.doubts != header.Doubts && !o.isOfProtocol1 {
+	if o.doubts != header.Doubts {
 		s.deliverThrough(o, through)
 	}
 	return report

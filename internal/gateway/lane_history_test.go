@@ -3,25 +3,11 @@ package gateway
 // Losses and lane edits that an earlier writer or release has dealt with.
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/lane"
 )
-
-func TestUpgradedRelayReopensNoClosedLoss(t *testing.T) {
-	s := newShutLaneStore(t)
-	start := testStart.Add(2*oneDay + 10*time.Minute)
-	loss := []lane.Span{{Since: start.UnixMilli(), Through: start.Add(time.Hour).UnixMilli()}}
-	s.a.downtimes = loss
-	s.reportUntil(3*oneDay+7*time.Hour, s.a, s.b)
-	s.requireGaps("missing_lane 2..2")
-	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 2, 2)
-	s.a.downtimes, s.a.losses = nil, loss
-	s.requireHealed()
-}
 
 // takeOverWithOldBundle edits the lanes on day 1. On day 4, a successor with the first revision gets the third.
 func (s *laneStore) takeOverWithOldBundle(lanes ...chain.Lane) {

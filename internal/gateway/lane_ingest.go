@@ -46,6 +46,10 @@ func (g *Gateway) IngestLane(header lane.Header, lines []pos.Line) (LaneReport, 
 	if header.IsHandshake() && len(lines) > 0 {
 		return LaneReport{}, refusal.New(refusal.Invalid, "a batch of lane %q needs outbox and first", header.Lane)
 	}
+	if !header.IsHandshake() && header.Version < lane.Version {
+		return LaneReport{}, refusal.New(refusal.Invalid, "a batch of lane %q needs protocol=%d; upgrade its relay or "+
+			"its till's outbox to 0.6.0 or later, which then delivers the saved lines", header.Lane, lane.Version)
+	}
 	if count := len(header.Confirmations); count != 0 && count != len(lines) {
 		return LaneReport{}, refusal.New(refusal.Invalid, "confirmed describes %d lines; the batch has %d", count, len(lines))
 	}
@@ -84,16 +88,12 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		e.state.Watched.Days.addAll(watchedDays)
 		linkedIDs, err = e.ingestBatch(member, reading)
 		e.noteReplacedOutbox(cursor, header)
-		e.noteClosedLosses(cursor, header)
 		cursor = cursor.Advance(header, len(member.lines), reading.getClaimLimit())
 		if e.clock.reader != nil {
 			cursor = cursor.LimitClaim(reading.getClaimLimit())
 		}
 		e.uncoverSignOff(lanes.Cursors[header.Lane], cursor, reading.getLatest())
 		changed := laneCursors{Cursors: map[string]lane.Cursor{header.Lane: cursor}, ReplayStart: lanes.ReplayStart}
-		if order, hasChanged := e.advanceLineOrder(member, reading); hasChanged {
-			changed.Orders = map[string]lineOrder{header.Lane: order}
-		}
 		unexpectedDays := e.findUnexpectedDays(member, reading)
 		lanes.UnexpectedDays.addAll(unexpectedDays)
 		lanes.addInherited(member.lane.doubts)
@@ -175,7 +175,6 @@ type laneCursors struct {
 	// ReplayStart is the first day of which a replay is recorded, and so the first that a cursor can cover.
 	ReplayStart cell.Day                 `json:"replay_start,omitzero"`
 	Exchanges   map[string]doubtExchange `json:"exchanges,omitempty"`
-	Orders      map[string]lineOrder     `json:"orders,omitempty"`
 }
 
 func (c *laneCursors) mergeCursors(changed laneCursors) {
@@ -185,10 +184,6 @@ func (c *laneCursors) mergeCursors(changed laneCursors) {
 	if c.Exchanges == nil {
 		c.Exchanges = map[string]doubtExchange{}
 	}
-	if c.Orders == nil {
-		c.Orders = map[string]lineOrder{}
-	}
-	maps.Copy(c.Orders, changed.Orders)
 	maps.Copy(c.Cursors, changed.Cursors)
 	maps.Copy(c.Exchanges, changed.Exchanges)
 	c.ReplayStart = changed.ReplayStart

@@ -14,11 +14,11 @@ func TestCursorIsAsDurableAsItsBatch(t *testing.T) {
 	s.sendThrough(s.a, newSales("first", 3, 0)...)
 	s.restart(s.disk.CopyFiles())
 	lines := encodeLines(t, slices.Concat(newSales("next", 1, 0), newSales("first", 1, 0)))
-	report, err := s.IngestLane(lane.Header{Lane: "a", Outbox: "a1", First: 4}, lines)
+	report, err := s.IngestLane(lane.Header{Version: lane.Version, Lane: "a", Outbox: "a1", First: 4}, lines)
 	if err != nil || !report.IsOutOfSequence || report.Lane.NextSequence != 3 || s.getRecorded().Footfall != 3 {
 		t.Fatalf("a batch that skips a number gives %+v, %v; expected the cursor 3, and nothing saved", report, err)
 	}
-	report, err = s.IngestLane(lane.Header{Lane: "a", Outbox: "a2", PreviousOutbox: "a1", First: 3}, lines)
+	report, err = s.IngestLane(lane.Header{Version: lane.Version, Lane: "a", Outbox: "a2", PreviousOutbox: "a1", First: 3}, lines)
 	expected := lane.Position{Outbox: "a2", NextSequence: 5}
 	if err != nil || report.Lane != expected || !slices.Equal(report.DuplicateLines, []int{2}) {
 		t.Fatalf("the next batch gives %+v, %v; expected %+v and the duplicate line 2", report, err, expected)
@@ -29,7 +29,7 @@ func TestBatchThatNoOutboxHasIsRefused(t *testing.T) {
 	s := newLaneStore(t)
 	lines := encodeLines(t, newSales("direct", 1, 0))
 	_, directError := s.Ingest(lines, false)
-	_, unlistedError := s.IngestLane(lane.Header{Lane: "c", Outbox: "c1", IsRestart: true}, lines)
+	_, unlistedError := s.IngestLane(lane.Header{Version: lane.Version, Lane: "c", Outbox: "c1", IsRestart: true}, lines)
 	_, handshakeError := s.IngestLane(lane.Header{Lane: "a"}, lines)
 	codes := []refusal.Code{refusal.GetCode(directError), refusal.GetCode(unlistedError), refusal.GetCode(handshakeError)}
 	if !slices.Equal(codes, []refusal.Code{refusal.Conflict, refusal.Invalid, refusal.Invalid}) {

@@ -114,25 +114,6 @@ func (e *engine) addUnreportedLoss(since, through time.Time) {
 	losses.Unreported, e.needsCheckpoint = lane.JoinSpans(append(losses.Unreported, span), lane.MaxExceptCount), true
 }
 
-// noteClosedLosses precedes the batch of header. A relay of protocol version 1 reported a loss only as a hole in its
-// claims. Control totals that have since closed the days of that hole still hold when it reports the loss as such.
-func (e *engine) noteClosedLosses(cursor lane.Cursor, header lane.Header) {
-	losses := &e.state.Lanes.Losses
-	for _, span := range header.Losses {
-		wasHole := len(cursor.Losses) == 0 && span.Through < cursor.GetThrough().UnixMilli() &&
-			!cursor.Covers(time.UnixMilli(span.Since), time.UnixMilli(span.Through))
-		days := e.listSpanDays(span)
-		days.remove(0, e.getDay(e.builder.recordingSince)-1)
-		if !wasHole || len(days.subtract(e.state.VerifiedDays)) > 0 {
-			continue
-		}
-		if losses.Flagged == nil {
-			losses.Flagged = map[string][]lane.Span{}
-		}
-		losses.Flagged[header.Lane], e.needsCheckpoint = append(slices.Clone(losses.Flagged[header.Lane]), span), true
-	}
-}
-
 // flagLaneLosses flags the days of each new loss. It waits for the claim, since an adoption may show that a
 // predecessor has flagged them.
 func (e *engine) flagLaneLosses() error {

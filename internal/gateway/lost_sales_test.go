@@ -123,6 +123,9 @@ func TestStartOfAReplayThatAnEarlierReleaseTookAsNewCountsOnce(t *testing.T) {
 // calls changeState between them.
 func requireSingleCountOfSplitReplay(t *testing.T, changeState func(*testStore)) {
 	adopted, lost := newSales("a", 20, time.Hour), newSales("lost", 12, 5*time.Hour)
+	for index := range adopted { // An old record that arrived late can be an import's copy of an equal sale.
+		adopted[index].Time = adopted[index].Time.Add(time.Duration(index+1) * time.Second)
+	}
 	s, journal := newRestoredStore(t, adopted), slices.Concat(adopted, lost)
 	s.closeDaysWithTotals(journal)
 	s.send(journal[:len(lost)]...)

@@ -35,11 +35,10 @@ func listMigrations() []migration {
 		{0, 6, (*engine).upgradeTransactionCounts},
 		{0, 7, infallible((*engine).upgradeRecovery)},
 		{8, 8, infallible((*engine).markDroppedQuarantine)},
-		{0, 8, infallible((*engine).noteUnmarkedRejections)},
-		{0, 8, infallible((*engine).noteUnmarkedTime)},
 		{0, 8, infallible((*engine).upgradeUnmatchedRefunds)},
 		{0, 8, (*engine).upgradeVerdicts},
-		{0, 8, (*engine).upgradeOrigins},
+		{0, 9, (*engine).upgradeOrigins},
+		{8, 9, infallible((*engine).flagReplayedOldDays)},
 		{0, 9, (*engine).upgradeVoidUnits},
 		{0, 9, infallible((*engine).upgradeWatchedDays)},
 	}
@@ -57,6 +56,23 @@ func (e *engine) upgradeState() error {
 	}
 	e.state.Version, e.needsCheckpoint = stateVersion, true
 	return nil
+}
+
+// flagReplayedOldDays flags the retained days without agreeing totals that 0.5.0 has judged with lanes, and that a
+// gateway has since adopted. 0.5.0 marked no rejection, so the replay can have saved a line that was entered again.
+func (e *engine) flagReplayedOldDays() {
+	lanes, adopted := &e.state.Lanes, &e.state.Recovery
+	var days daySet
+	for day, noted := range e.state.Origins {
+		isOld := e.state.Version == 8 || day <= lanes.UnmarkedThrough
+		isAdopted := adopted.Horizon != 0 && day <= e.getDay(adopted.Horizon)
+		if isOld && isAdopted && e.hasLanes(day) && noted.Last >= e.state.Log.Start && !e.state.VerifiedDays.contains(day) {
+			days.add(day, day)
+		}
+	}
+	e.state.UnverifiedDays.addAll(days)
+	e.markOutsideLanes(days)
+	lanes.UnmarkedThrough = 0
 }
 
 // upgradeWatchedDays requires control totals for the watched days that are not exact for good.

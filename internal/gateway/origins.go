@@ -21,25 +21,17 @@ const (
 	originTill originSet = 1 << iota
 	originImport
 	originWatcher
-	// State version 8 marked no record. Its originUnmarked ones are a till's or a watcher's, and the others may be
-	// an import's.
-	originUnmarked
-	originUnmarkedImport
-	// originOldOutbox is a till's or a watcher's dated id from an outbox of 0.5.0. See mayHaveOutboxOriginal.
-	originOldOutbox
+	// The next two are those of a record that a gateway or an outbox of 0.5.0 has saved, and that need not be a till's.
+	// One of originUnknownImport can be an import's.
+	originUnknown
+	originUnknownImport
 
-	anyImport = originImport | originUnmarkedImport
+	anyImport  = originImport | originUnknownImport
+	anyUnknown = originUnknown | originUnknownImport
 )
 
-// otherOrigins has, by the origin of a refund, those that may have given its original another id. See also
-// unmarkedRecords.selectDays.
-var otherOrigins = map[originSet]originSet{
-	originTill:      originImport | originWatcher,
-	originImport:    originTill | originWatcher | originUnmarked,
-	originWatcher:   originTill | originImport,
-	originUnmarked:  originImport,
-	originOldOutbox: originImport | originWatcher,
-}
+// getOtherOrigins returns the origins that may have given another id to the original of a refund of origin.
+func getOtherOrigins(origin originSet) originSet { return ^origin | anyUnknown }
 
 // recordSpan has the log positions of the first and the last of some records, and their latest time in Unix seconds.
 // It is zero without records.
@@ -87,19 +79,17 @@ func (d *dayOrigins) getSpan(origin originSet) *recordSpan {
 
 // getOrigin returns the origin of r, which is not derived.
 func (e *engine) getOrigin(r *link.Record) originSet {
-	switch unmarked := &e.state.Unmarked; {
+	switch {
 	case r.HasDerivedID:
 		return originImport
 	case r.IsWatched:
 		return originWatcher
+	case txlog.Position(r.Sequence) <= e.state.Unmarked.LogEnd:
+		return e.state.Unmarked.getOrigin(e.getDay(r.Time), r.ReceivedAt.Sub(time.Unix(r.Time, 0)))
 	case r.IsFromOldOutbox:
-		return originOldOutbox
-	case txlog.Position(r.Sequence) > unmarked.LogEnd:
-		return originTill
-	case unmarked.mayBeImported(r, e.getDay(r.Time)):
-		return originUnmarkedImport
+		return originUnknown
 	}
-	return originUnmarked
+	return originTill
 }
 
 // noteOrigin is the part of applyRecord that keeps state.Origins. A record may be noted twice.
@@ -118,10 +108,7 @@ func (e *engine) noteOrigin(r *link.Record) {
 		noted.Origins, e.state.AllOrigins = noted.Origins|origin, e.state.AllOrigins|origin
 		if span := noted.getSpan(origin); span != nil {
 			span.addRecord(r)
-		} else if origin == originTill {
-			e.state.Unmarked.noteTillID(r.ID, day)
 		}
-		e.state.Unmarked.noteOutboxID(origin, r.ID, day)
 		if origin&anyImport != 0 {
 			e.state.LatestImportedTime = max(e.state.LatestImportedTime, r.Time)
 		}
@@ -151,24 +138,11 @@ func (e *engine) scanDay(day cell.Day, span recordSpan, visit func(*link.Record)
 	return err == nil && e.log.IsLost(span.Last), err
 }
 
-// refundSource describes a refund that names an id which is not recorded.
-type refundSource struct {
-	origin originSet
-	// own is the spelling of its id, and named that of its original's.
-	own, named idSpelling
-}
-
-func newRefundSource(origin originSet, id, originalID string) refundSource {
-	return refundSource{origin, getIDSpelling(id), getIDSpelling(originalID)}
-}
-
-// selectOriginDays returns those of days that can have the original of refund under an id of another origin.
-func (e *engine) selectOriginDays(days cell.DayRange, refund refundSource) (selected daySet) {
-	unmarkedDays := e.state.Unmarked.selectDays(refund)
+// selectOriginDays returns those of days that can have, under an id of another origin, the original of a refund of
+// origin.
+func (e *engine) selectOriginDays(days cell.DayRange, origin originSet) (selected daySet) {
 	for day := days.First; day <= days.Last; day++ {
-		origins := e.state.Origins[day].Origins
-		if origins&otherOrigins[refund.origin] != 0 || unmarkedDays.contains(day) ||
-			origins&originOldOutbox != 0 && e.state.Unmarked.mayHaveOutboxOriginal(day, refund) {
+		if e.state.Origins[day].Origins&getOtherOrigins(origin) != 0 {
 			selected.add(day, day)
 		}
 	}
@@ -188,7 +162,7 @@ func (e *engine) getOriginalDays(dates []cell.Day, unixTime int64, origin origin
 	year, month, dayOfMonth := first.Time().Date()
 	midnight := time.Date(year, month, dayOfMonth, 0, 0, 0, 0, e.store.Calendar.GetLocation(first))
 	dated := cell.DayRange{First: e.getDay(midnight.Unix()), Last: last}
-	if origin&(originTill|originUnmarked|originOldOutbox) != 0 {
+	if origin&(originTill|anyUnknown) != 0 {
 		dated.First = min(dated.First, e.getDay(first.Time().Unix()))
 		dated.Last = max(dated.Last, e.getDay(last.Time().Unix()+cell.SecondsPerDay-1))
 	}
@@ -220,7 +194,7 @@ func (e *engine) checkOrigins() error {
 	for day, noted := range e.state.Origins {
 		if noted.Last < e.state.Log.Start && day < firstNeededDay {
 			delete(e.state.Origins, day)
-			e.state.Unmarked.forgetDay(day)
+			e.state.Unmarked.ImportableDays.remove(day, day)
 		}
 	}
 	return nil

@@ -6,26 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
-
-// A gateway of 0.5.0 leaves no trace of a resolved rejection, so the misdated line is added only to the outbox.
-func TestReplayWithoutArrivalTimesFlagsAMisdatedLine(t *testing.T) {
-	s := newSyncedLaneStore(t)
-	s.sendThrough(s.a, newSale("corrected", oneDay+10*time.Hour, 100))
-	s.reportUntil(5*oneDay, s.a, s.b)
-	s.settle()
-	s.syncAsNewProcess()
-	s.a.lines = append(s.a.lines, newSale("misdated", 3*oneDay+10*time.Hour, 100))
-	s.takeOverAt(6 * oneDay)
-	s.reportUntil(8*oneDay, s.a, s.b)
-	s.settle()
-	s.syncAsNewProcess()
-	if cents := s.sumCentral(cell.ViewPartition).SalesCents; cents != 8100 && !s.isFlagged(3) {
-		t.Errorf("the sales are %d cents and day 3 is exact, expected 8100 or a flag", cents)
-	}
-}
 
 func TestSuccessorWithANewBundleFlagsAnUnrecordedLaneDeletion(t *testing.T) {
 	for _, isWriterOld := range []bool{false, true} {

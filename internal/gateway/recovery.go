@@ -29,9 +29,8 @@ type recovery struct {
 	SaleDays daySet `json:"sale_days,omitempty"`
 	// CurrentDays have lanes, and had no gap and no flag in the adopted version. They need not have ended.
 	CurrentDays daySet `json:"current_days,omitempty"`
-	// WholeDays are those of them that it had closed, with nothing withheld. See flagMisdatedDays for CheckedDays.
-	WholeDays   daySet `json:"whole_days,omitempty"`
-	CheckedDays daySet `json:"checked_days,omitempty"`
+	// WholeDays are those of them that it had closed, with nothing withheld.
+	WholeDays daySet `json:"whole_days,omitempty"`
 	// UnreleasedSlots has, for some of SaleDays, a bit for each hour of which they hold no sale.
 	UnreleasedSlots map[cell.Day]uint64 `json:"unreleased_slots,omitempty"`
 	// UnmatchedSales counts the sales of the adopted hourly cells that the log lacks, on days with lanes.
@@ -164,8 +163,6 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			IsSettled:    e.isSettled(day),
 			WindowDays:   e.getWindowDaysOn(day),
 			WasCurrent:   e.state.Recovery.CurrentDays.contains(day),
-			WasWhole:     e.state.Recovery.WholeDays.contains(day),
-			LacksWindow:  day <= e.state.Lanes.UnmarkedThrough,
 			SaleCount:    received.countSales(),
 			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
 			IsFinal:      isFinal(day), IsDeleted: e.isPartlyDeleted(day),
@@ -181,7 +178,6 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 		e.markOutsideLanes(daySet{{First: day, Last: day}})
 	}
 	e.applyCorrections(corrections)
-	e.flagMisdatedDays()
 	e.needsCheckpoint = e.needsCheckpoint || hasChanged
 	e.buffer.SetReplayedReserves(e.listReplayedReserves(isFinal))
 }

@@ -4,16 +4,11 @@ package gateway
 // id. A cursor alone does not prove that this disk has had the line, so it never decides that a line is not saved.
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/link"
 )
-
-// maxClaimLag bounds the age of the last claim of a connected relay.
-const maxClaimLag = time.Minute
 
 // checkRepeatedConflict rejects added, whose id is free, if it was a conflict when its lane confirmed it. Retention has
 // since deleted the id's owner.
@@ -72,52 +67,14 @@ func (e *engine) isConfirmationClaimed(arrived *arrival) bool {
 	return e.state.Lanes.Cursors[arrived.confirmation.Origin].Covers(second, second.Add(time.Second))
 }
 
-// noteUnmarkedTime sets UnmarkedTime at the upgrade, after openLog has read the last clock and cursors of 0.5.0.
-func (e *engine) noteUnmarkedTime() {
-	for _, cursor := range e.state.Lanes.Cursors {
-		lastTime := maxTime(e.savedClock, cursor.GetThrough())
-		if e.rejected.LastSequence > int64(len(e.rejected.Entries)) { // A removed entry may follow each last claim.
-			lastTime = lastTime.Add(maxClaimLag + time.Second)
-		}
-		e.state.Lanes.UnmarkedTime = max(e.state.Lanes.UnmarkedTime, lastTime.Unix())
-	}
-}
-
-// mayRepeatUnmarkedRejection reports whether 0.5.0, which left no mark, may have rejected added on this disk. It came
-// either from the lane that now repeats it, or from the peer of a relay that was behind. An estimate or a line's own
-// time can precede its confirmation, so a claim says nothing of a recent line.
-func (e *engine) mayRepeatUnmarkedRejection(member *batch, added *link.Record, arrived *arrival) bool {
-	second := time.Unix(cmp.Or(arrived.estimatedTime, added.Time), 0)
-	if !arrived.isFromOldOutbox() || added.Day > e.state.Lanes.UnmarkedThrough ||
-		arrived.now.Sub(second) <= clockTolerance {
-		return false
-	}
-	cursors, header := e.state.Lanes.Cursors, &member.lane.header
-	isCovered := func(laneID string) bool { return cursors[laneID].Covers(second, second.Add(time.Second)) }
-	if arrived.isCopy {
-		return isCovered(arrived.confirmation.Origin)
-	} else if arrived.isHistory && isCovered(header.Lane) {
-		return true
-	}
-	ownThrough := cursors[header.Lane].GetThrough() // It is zero in a successor's first replay, which repeats nothing.
-	if header.CopyCount == 0 || ownThrough.IsZero() {
-		return false
-	}
-	// A relay that has kept up until 0.5.0 stopped has no line left that its peer delivered to 0.5.0.
-	stopTime := time.Unix(e.state.Lanes.UnmarkedTime, 0)
-	isBehind := stopTime.Sub(ownThrough) > maxClaimLag || second.Before(stopTime) && !isCovered(header.Lane)
-	return isBehind && slices.ContainsFunc(e.store.Lanes, func(peer chain.Lane) bool {
-		isAhead := !isCovered(header.Lane) || cursors[peer.ID].GetThrough().Sub(ownThrough) > clockTolerance
-		return cursors[peer.ID].CopyCount != 0 && isCovered(peer.ID) && isAhead
-	})
-}
-
-// noteChangedVerdict follows the saving of added. If this disk may have rejected it before, its day and that of a
-// return's sale are unverified. Since 0.5.0, noteUnrepeatableRejection marks the day of each such rejection.
+// noteChangedVerdict follows the saving of added. If a gateway may have rejected it before, its day and that of a
+// return's sale are unverified. noteUnrepeatableRejection marks the day of each such rejection. A gateway of 0.5.0
+// marked none, and can have judged each line with an estimated confirmation. The cells of a settled day show that.
 func (e *engine) noteChangedVerdict(member *batch, added *link.Record, arrived *arrival) {
-	mayBeRejected := arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived) && e.hasOutsideSource(added.Day)
+	mayBeRejected := arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived) && e.hasOutsideSource(added.Day) ||
+		arrived.confirmation.IsEstimate && !e.state.Lanes.SettledDays.contains(added.Day)
 	_, mayBeConflict := e.matchRepeatedConflict(added, arrived)
-	if !mayBeRejected && !mayBeConflict && !e.mayRepeatUnmarkedRejection(member, added, arrived) {
+	if !mayBeRejected && !mayBeConflict {
 		return
 	}
 	member.lane.doubts.Unacked.add(added.Day, added.Day)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/knownbug"
@@ -169,18 +168,15 @@ func TestResolvedVoidIsAppliedOnPurposeAndIsNoGapWithoutItsOriginal(t *testing.T
 func TestCopyOfALineThatAnEarlierReleaseMayHaveRejectedFlagsItsDays(t *testing.T) {
 	const originalTime = 2*oneDay + 9*time.Hour
 	for _, test := range []struct {
-		line            simulate.Transaction
-		unmarkedThrough cell.Day
-		expectedDays    string
+		line         simulate.Transaction
+		expectedDays string
 	}{
-		{newSale("resolved", conflictSaleTime, 700), getTestDay(4), "3..3"},
-		{newReturn("resolved", "original", conflictSaleTime, 50), getTestDay(4), "2..3"},
-		{newSale("late", conflictSaleTime, 700), getTestDay(2), ""},
+		{newSale("resolved", conflictSaleTime, 700), "3..3"},
+		{newReturn("resolved", "original", conflictSaleTime, 50), "2..3"},
 	} {
 		s := newStoreBeforeConflicts(t)
 		s.relayTransactions(s.a, s.a, conflictSaleTime, newSale("original", originalTime, 700))
 		s.tradeAndSync(4, 4)
-		s.engine.state.Lanes.UnmarkedThrough = test.unmarkedThrough
 		s.confirmInRelay(s.b, s.a, conflictSaleTime, test.line)
 		s.b.confirmations[len(s.b.confirmations)-1].IsEstimate = true
 		s.sendThrough(s.b)
@@ -221,34 +217,6 @@ func TestLateLineInAConflictRangeOfOtherIDsIsSavedAndFlagged(t *testing.T) {
 	s.requireUnverifiedDays("3..3")
 }
 
-func TestLateRelayFlagsALineThatAnEarlierReleaseMayHaveRejectedFromItsPeer(t *testing.T) {
-	for hasPeerClaimed, expectedDays := range map[bool]string{true: "3..3", false: ""} {
-		s := newStoreBeforeConflicts(t)
-		s.advanceTo(conflictSaleTime + 30*time.Minute)
-		if hasPeerClaimed {
-			s.sendThrough(s.a)
-		}
-		s.upgradeFromUnmarkedLog()
-		s.confirmInRelay(s.b, s.b, conflictSaleTime-time.Minute, newSale("resolved", conflictSaleTime, 700))
-		s.b.confirmations[len(s.b.confirmations)-1].IsEstimate = true
-		s.sendThrough(s.b)
-		s.tradeAndSync(4, 5)
-		s.requireUnverifiedDays(expectedDays)
-	}
-}
-
-func TestReplayOfProtocol1FlagsALineThatAnEarlierReleaseMayHaveRejected(t *testing.T) {
-	for outboxID, expectedDays := range map[string]string{"a1": "", "a2": "3..3"} {
-		s := newStoreBeforeConflicts(t)
-		s.tradeAndSync(4, 4)
-		s.engine.state.Lanes.UnmarkedThrough = getTestDay(4)
-		s.a.id, s.a.isOfProtocol1, s.a.confirmations = outboxID, true, nil
-		s.sendThrough(s.a, newSale("resolved", conflictSaleTime, 700))
-		s.tradeAndSync(5, 5)
-		s.requireUnverifiedDays(expectedDays)
-	}
-}
-
 // See journal/bugs/void-resolved-before-the-upgrade-counts-twice.md.
 func TestCopyOfAVoidThatAnEarlierReleaseResolvedIsNotSaved(t *testing.T) {
 	if knownbug.ExpectFailure(t, `the copy has saved the resolved void`) {
@@ -260,7 +228,6 @@ func TestCopyOfAVoidThatAnEarlierReleaseResolvedIsNotSaved(t *testing.T) {
 	clear(s.engine.rejected.RemovedConflicts) // 0.5.0 kept none.
 	s.tradeAndSync(4, 6)
 	s.requireDeleted(void.ID)
-	s.engine.state.Lanes.UnmarkedThrough = getTestDay(4)
 	s.confirmInRelay(s.b, s.a, conflictSaleTime, void)
 	s.b.confirmations[len(s.b.confirmations)-1].IsEstimate = true
 	if s.sendThrough(s.b).Accepted != 0 {

@@ -3,12 +3,10 @@ package gateway
 // Lines whose outbox has no confirmation time, so that a replay cannot repeat their verdict.
 
 import (
-	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/lane"
 )
 
@@ -39,97 +37,51 @@ func TestReplayFlagsARejectedLineWithoutItsConfirmationTime(t *testing.T) {
 	}
 }
 
-// The lost gateway has left no mark, as one of release 0.5.0. It has rejected the claimed lines that it lacks.
-func TestReplayFlagsALineThatItsEstimatedArrivalMisdates(t *testing.T) {
-	for _, test := range []struct {
-		arrival  time.Duration
-		wasSaved bool
-	}{{oneDay + 10*time.Hour, false}, {3*oneDay + time.Hour, false}, {3*oneDay + time.Hour, true}} {
-		s, sales := newSyncedLaneStore(t), newSales("replayed", 20, 3*oneDay+10*time.Hour)
-		if test.wasSaved {
-			s.reportUntil(3*oneDay+time.Hour, s.a, s.b)
-			s.sendThrough(s.a, sales...)
-			sales = nil
-		}
-		s.reportUntil(5*oneDay, s.a, s.b)
-		s.syncAsNewProcess()
-		s.confirmInRelay(s.a, s.a, 0, sales...)
-		for index := range s.a.confirmations {
-			estimate := min(s.a.lines[index].Time.Unix(), testStart.Add(test.arrival).Unix())
-			s.a.confirmations[index] = lane.Confirmation{Time: estimate, IsEstimate: true}
-		}
-		s.takeOverAt(6 * oneDay)
-		s.reportUntil(8*oneDay, s.a, s.b)
-		if s.isFlagged(3) == test.wasSaved {
-			t.Errorf("%+v: isFlagged(3)=%t, expected %t", test, test.wasSaved, !test.wasSaved)
-		}
-	}
+// relayEstimatedSale delivers a sale at saleTime from o, as a line that a relay of 0.5.0 has confirmed.
+func (s *laneStore) relayEstimatedSale(o *testOutbox, saleTime time.Duration) {
+	s.confirmInRelay(o, o, saleTime, newSale("estimated", saleTime, 700))
+	o.confirmations[len(o.confirmations)-1].IsEstimate = true
+	s.sendThrough(o)
 }
 
-// An outbox of 0.5.0 sends no estimate, and its gateway has left no mark of the rejection. After any other gateway,
-// the same lines are late sales.
-func TestReplayWithoutEstimatesFlagsAResolvedRejection(t *testing.T) {
-	for _, test := range []struct {
-		lostGateway  string
-		addedCount   int
-		expectedDays string
-	}{{"0.5.0", 12, "3..3"}, {"0.5.0", 0, ""}, {"upgraded", 12, "3..3"}, {"current", 12, ""}} {
-		s := newLaneStoreWithWindow(t, 4)
-		s.a.isOfProtocol1, s.b.isOfProtocol1 = true, true
-		s.tradeDays(0, 3)
-		position := len(s.a.lines)
-		s.tradeDays(4, 5)
-		switch test.lostGateway {
-		case "0.5.0":
-			s.central.Summary.LaneDigest = 0
-		case "upgraded":
-			s.restartFromVersion8()
-		}
-		s.a.lines = slices.Insert(s.a.lines, position, newSales("resolved", test.addedCount, 3*oneDay+10*time.Hour)...)
-		s.takeOverAt(5*oneDay + 12*time.Hour)
-		s.tradeDays(6, 7)
-		s.requireUnverifiedDays(test.expectedDays)
-	}
+func TestNewLineWithAnEstimatedConfirmationFlagsItsDayUntilTotalsAgree(t *testing.T) {
+	s := newStoreBeforeConflicts(t)
+	s.relayEstimatedSale(s.b, conflictSaleTime)
+	s.tradeAndSync(4, 5)
+	s.requireUnverifiedDays("3..3")
+	s.closeWithRecordedCounts(3, 3)
+	s.tradeAndSync(6, 6)
+	s.requireUnverifiedDays("")
 }
 
-// takeOverOnDayOfRejection has rejectedCount lines at 09:00 of day 5, which a gateway of 0.5.0 has rejected without a
-// mark. Their outbox is upgraded, so it sends estimates. A later hour of that day lets the first one leave its reserve.
-func takeOverOnDayOfRejection(t *testing.T, rejectedCount int, hasLaterHour bool) *laneStore {
+// A gateway of 0.5.0 has rejected 12 lines of the open day without a mark, and the outbox has since been upgraded.
+func TestReplayOfEstimatedLinesFlagsTheirDaysThatAreNotSettled(t *testing.T) {
 	s := newLaneStoreWithWindow(t, 4)
-	s.tradeDays(0, 4)
-	position := len(s.a.lines)
-	s.a.lines = append(s.a.lines, newSale("cancelled", 5*oneDay+9*time.Hour, 700))
-	s.b.lines = append(s.b.lines, newVoid("void", "cancelled", 5*oneDay+9*time.Hour))
-	s.tradeDays(5, 5)
-	if hasLaterHour {
-		s.tradeInBothLanes(5*oneDay + 11*time.Hour)
-		s.syncCentral()
+	s.tradeDays(0, 12)
+	s.a.lines = append(s.a.lines, newSales("resolved", 12, 12*oneDay+9*time.Hour)...)
+	s.markLinesAsEstimates(s.a)
+	s.takeOverAt(12*oneDay + 13*time.Hour)
+	s.reportUntil(14*oneDay, s.a, s.b)
+	s.syncCentral()
+	if !s.isFlagged(12) || s.isFlagged(1) {
+		t.Errorf("the unverified days are %v, expected day 12 and not day 1", s.GetStatus().Unverified)
 	}
-	s.a.lines = slices.Insert(s.a.lines, position, newSales("resolved", rejectedCount, 5*oneDay+9*time.Hour)...)
-	for _, line := range s.a.lines {
-		s.a.confirmations = append(s.a.confirmations, lane.Confirmation{Time: line.Time.Unix(), IsEstimate: true})
-	}
-	s.takeOverAt(5*oneDay + 13*time.Hour)
-	for day := 6 * oneDay; day <= 7*oneDay; day += oneDay {
-		s.confirmInRelay(s.a, s.a, day+9*time.Hour, newSales(day.String(), 20, day+9*time.Hour)...)
-		s.reportUntil(day+11*time.Hour, s.a, s.b)
-		s.syncCentral()
-	}
-	return s
 }
 
-func TestReplayFlagsAResolvedRejectionOfAReleasedHour(t *testing.T) {
-	takeOverOnDayOfRejection(t, 1, true).requireUnverifiedDays("5..5")
-	takeOverOnDayOfRejection(t, 0, true).requireUnverifiedDays("")
-	takeOverOnDayOfRejection(t, 0, false).requireUnverifiedDays("")
+func TestBatchOfLaneProtocol1IsRefused(t *testing.T) {
+	s := newLaneStore(t)
+	lines := encodeLines(t, newSales("sale", 1, 0))
+	_, err := s.IngestLane(lane.Header{Lane: "a", Outbox: "a1", IsRestart: true}, lines)
+	if err == nil || !strings.Contains(err.Error(), "upgrade its relay") || s.engine.state.Lanes.Cursors["a"].Outbox != "" {
+		t.Errorf("IngestLane returns %v, expected a refusal that leaves no cursor", err)
+	}
 }
 
-func TestReplayFlagsAResolvedRejectionOfAnOpenDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 5 is exact with 5200 cents`) {
-		return
-	}
-	s := takeOverOnDayOfRejection(t, 12, false)
-	if cents := s.sumCentralDay(5)[cell.SalesCents]; cents != 4000 && !s.isFlagged(5) {
-		t.Errorf("day 5 is exact with %d cents, expected 4000 or a flag", cents)
+// markLinesAsEstimates upgrades outboxes whose lines 0.5.0 has saved.
+func (s *laneStore) markLinesAsEstimates(outboxes ...*testOutbox) {
+	for _, o := range outboxes {
+		for _, line := range o.lines {
+			o.confirmations = append(o.confirmations, lane.Confirmation{Time: line.Time.Unix(), IsEstimate: true})
+		}
 	}
 }

@@ -9,9 +9,6 @@ import (
 
 // The last sale stands for the copy of the resolved conflict, whose id is free once its owner is deleted.
 func TestOldRelayThatWasCutOffFromItsPeerFlagsARepeatedConflict(t *testing.T) {
-	if knownbug.ExpectFailure(t, `3\.\.3`) {
-		return
-	}
 	s := newStoreBeforeConflicts(t)
 	s.relayTransactions(s.a, s.a, conflictSaleTime+20*time.Second, newSale(firstLaneSaleID, conflictSaleTime, 700))
 	s.resolveRejections(firstLaneSaleID)

@@ -13,7 +13,7 @@ import (
 
 // unlinkedRefund stands for the returns and voids with lines of one day that can have their originals on saleDays.
 type unlinkedRefund struct {
-	source   refundSource
+	origin   originSet
 	saleDays cell.DayRange
 }
 
@@ -39,7 +39,7 @@ func (e *engine) loadUnlinkedRefunds(day cell.Day) (refunds []unlinkedRefund, _ 
 			return nil, err
 		}
 		isWhole = isWhole && !isPending
-		refund := unlinkedRefund{newRefundSource(origin, r.ID, r.OriginalID), e.getOriginalDays(dates, r.Time, origin)}
+		refund := unlinkedRefund{origin, e.getOriginalDays(dates, r.Time, origin)}
 		if !slices.Contains(refunds, refund) {
 			refunds = append(refunds, refund)
 		}
@@ -63,15 +63,15 @@ func (e *engine) checkUnlinkedRefunds(day cell.Day) error {
 	isWithheld := e.builder.withholding.contains(day)
 	saved, received := e.state.UnlinkedDays[day], e.state.Received[day]
 	hasUnlinkedRefund := received.UnlinkedCount > 0 || !received.UnlinkedVoids.IsZero()
-	if hasUnlinkedRefund && (len(saved) > 0 || len(e.state.Unmarked.Series) > 0 || e.hasSeveralOrigins(window)) {
+	if hasUnlinkedRefund && (len(saved) > 0 || e.hasSeveralOrigins(window)) {
 		refunds, err := e.loadUnlinkedRefunds(day)
 		if err != nil {
 			return err
 		}
 		for _, refund := range refunds {
-			days := e.selectOriginDays(refund.saleDays, refund.source)
+			days := e.selectOriginDays(refund.saleDays, refund.origin)
 			if len(days) > 0 && isWithheld {
-				days = e.selectOriginDays(window, refund.source)
+				days = e.selectOriginDays(window, refund.origin)
 			}
 			if refund.saleDays.First <= refund.saleDays.Last {
 				possibleDays.add(refund.saleDays.First, refund.saleDays.Last)
@@ -103,7 +103,7 @@ func (e *engine) hasSeveralOrigins(days cell.DayRange) bool {
 	for day := days.First; day <= days.Last; day++ {
 		origins |= e.state.Origins[day].Origins
 	}
-	return origins&(origins-1) != 0
+	return origins&(origins-1) != 0 || origins&anyUnknown != 0
 }
 
 func (e *engine) hasAllRecords(day cell.Day) bool {
@@ -123,7 +123,7 @@ func (e *engine) listAwaitedCopies(added *link.Record) (copies []*link.Record, _
 		return nil, err
 	}
 	noted := e.state.Origins[added.Day]
-	origins := noted.Origins &^ (e.getOrigin(refund) &^ (originUnmarked | originUnmarkedImport))
+	origins := noted.Origins &^ (e.getOrigin(refund) &^ anyUnknown)
 	if origins == 0 { // The refund has only overtaken its sale.
 		return nil, nil
 	}

@@ -108,7 +108,7 @@ func TestShopperCountsOnceAcrossTheChangeOfKey(t *testing.T) {
 			s.config.PreviousShopperKey = nil
 			s.restart(s.disk.CopyAfterPowerLoss(nil))
 			s.send(newMilkSales("cover", 10, 2*oneDay, "other-%d")...) // Day 2 then posts nothing to day 3.
-			s.send(newMilkSales("again", count, 3*oneDay+9*time.Hour, "0070%d")...)
+			s.send(newMilkSales("again", count, 3*oneDay+9*time.Hour+30*time.Minute, "0070%d")...)
 			s.settle()
 			if isReleased := s.hasHourlyCell(3); isReleased != (count == 10) {
 				t.Errorf("rebuild %t: the hour of %d shoppers is released: %t", isRebuild, count, isReleased)

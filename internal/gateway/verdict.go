@@ -22,8 +22,6 @@ const maxFutureTime = 24 * time.Hour
 type arrival struct {
 	clockReading
 	isHistory, isFromLane bool
-	// isProtocol1 is set if an outbox of 0.5.0 sends the batch.
-	isProtocol1 bool
 	// lacksLane is set if checkDirectPost has refused the batch.
 	lacksLane bool
 	// mayReuseID is the RejectedEntry.MayReuseID of a line that is submitted again.
@@ -39,8 +37,6 @@ type arrival struct {
 	windowDays int
 	// confirmation is that of the current line, with the id of its origin. Its Time is 0 if that is not known.
 	confirmation lane.Confirmation
-	// estimatedTime is the lane's estimate of an unknown confirmation time, in Unix seconds, or 0.
-	estimatedTime int64
 	// originalID is the saved id of the current line's original. See findMeantOriginal.
 	originalID string
 	// isFromRelay is set if a relay sends the line with its confirmation. Only a relay's claims show which lines it has
@@ -69,7 +65,6 @@ func (e *engine) newArrival(member *batch, reading clockReading) *arrival {
 	}
 	if member.lane != nil {
 		arrived.windowEnd = minTime(arrived.windowEnd, member.lane.claimTime)
-		arrived.isProtocol1 = member.lane.header.Version < lane.Version
 	}
 	return arrived
 }
@@ -93,9 +88,8 @@ func (e *engine) applyConfirmation(arrived *arrival, member *batch, line *pos.Li
 		return cmp.Compare(other.Number, number)
 	})
 	confirmation := header.Confirmations[index]
-	arrived.estimatedTime = 0
 	if confirmation.IsEstimate {
-		arrived.estimatedTime, confirmation.Time = confirmation.Time, 0
+		confirmation.Time = 0
 	}
 	confirmation.Origin = cmp.Or(confirmation.Origin, header.Lane)
 	confirmation.WindowDays = cmp.Or(confirmation.WindowDays, e.catalog.CorrectionWindowDays)
@@ -105,9 +99,6 @@ func (e *engine) applyConfirmation(arrived *arrival, member *batch, line *pos.Li
 
 // mayBeRepeated reports whether a relay sends the line in a replay or as a copy.
 func (a *arrival) mayBeRepeated() bool { return a.isFromRelay && (a.isHistory || a.isCopy) }
-
-// isFromOldOutbox reports whether an outbox of 0.5.0 has saved the line, which may have been upgraded since.
-func (a *arrival) isFromOldOutbox() bool { return a.isProtocol1 || a.confirmation.IsEstimate }
 
 func (a *arrival) hasConfirmation() bool { return a.confirmation.Time != 0 }
 
@@ -154,18 +145,13 @@ func (a *arrival) checkWindow(instant time.Time) *Rejection {
 
 // noteUnstableVerdict follows the verdict on a line at instant, which is nil if the line is newly saved. Without a
 // confirmation, a later delivery accepts a line that was rejected for its date, and may have been entered again. So no
-// lane proves the day of such a rejection, and a repeated line whose estimate is that far off makes its day unverified.
+// lane proves the day of such a rejection.
 func (e *engine) noteUnstableVerdict(member *batch, instant time.Time, verdict *Rejection, arrived *arrival) {
 	if member.lane == nil || arrived.hasConfirmation() {
 		return
 	}
-	day, age := e.getDay(instant.Unix()), time.Unix(arrived.estimatedTime, 0).Sub(instant)
-	switch {
-	case verdict != nil && verdict.isMisdated && day >= e.getReplayStart():
+	if day := e.getDay(instant.Unix()); verdict != nil && verdict.isMisdated && day >= e.getReplayStart() {
 		member.lane.doubts.Outside.add(day, day)
-	case verdict == nil && arrived.estimatedTime != 0 && (member.isReplay || arrived.isCopy) &&
-		(age < -maxFutureTime || age > time.Duration(e.getLongestWindowDays())*24*time.Hour):
-		member.lane.doubts.Unacked.add(day, day)
 	}
 }
 

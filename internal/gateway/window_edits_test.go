@@ -8,7 +8,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -160,58 +159,6 @@ func TestEditThatOnlyTheSuccessorReceivesMovesNoRefund(t *testing.T) {
 	}
 }
 
-// Neither the checkpoint nor the outboxes have an edit that 0.5.0 has applied.
-func newLaneStoreWithWindowRaisedBeforeUpgrade(t *testing.T) *laneStore {
-	s := newLaneStoreWithWindow(t, 3)
-	s.tradeDays(0, 5)
-	s.sendRefunds(oneDay+9*time.Hour, 5, false)
-	s.tradeDays(6, 6)
-	s.editWindow(6)
-	s.restartFromVersion8()
-	s.tradeDays(7, 7)
-	return s
-}
-
-func TestWindowRaisedBeforeTheUpgradeMovesNoRefund(t *testing.T) {
-	for _, lateSaleCount := range []int{0, 12} {
-		s := newLaneStoreWithWindowRaisedBeforeUpgrade(t)
-		s.b.lines = append(s.b.lines, newSales("late", lateSaleCount, 4*oneDay+10*time.Hour)...)
-		s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
-		if !s.isFlagged(1) || !s.isFlagged(5) {
-			t.Errorf("the unverified days are %v, expected days 1 and 5 among them", s.GetStatus().Unverified)
-		}
-	}
-}
-
-func TestWindowLoweredBeforeTheUpgradeFlagsTheMovedRefundsAndTheOpenDay(t *testing.T) {
-	s := newLaneStoreWithWindow(t, 8)
-	s.tradeDays(0, 7)
-	s.sendRefunds(refundedSaleTime, 7, false)
-	s.tradeDays(8, 9)
-	s.editWindow(3)
-	s.restartFromVersion8()
-	s.requireSameRefundsAfterTakeover(s.config.Catalog, 9)
-	if !s.isFlagged(2) || !s.isFlagged(7) || !s.isFlagged(9) || s.isFlagged(10) {
-		t.Errorf("the unverified days are %v, expected days 2, 7 and 9, and no later one", s.GetStatus().Unverified)
-	}
-}
-
-func TestWindowRaisedBeforeTheUpgradeMovesNoRefundBesideNewRefunds(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact with refunds of 1200 cents`) {
-		return
-	}
-	s := newLaneStoreWithWindowRaisedBeforeUpgrade(t)
-	for index := range 12 {
-		saleID := fmt.Sprint("b", 5*oneDay+9*time.Hour, "-", index)
-		s.b.lines = append(s.b.lines, newReturn("new-"+saleID, saleID, 7*oneDay+10*time.Hour, 100))
-	}
-	s.takeOverAt(7*oneDay + 12*time.Hour)
-	s.tradeDays(8, 9)
-	if cents := s.sumCentralDay(1)[cell.RefundCents]; cents != 0 && !s.isFlagged(1) {
-		t.Errorf("day 1 is exact with refunds of %d cents, expected 0 or a flag", cents)
-	}
-}
-
 func TestWindowEditsKeepTheFirstTimeOfEachRevision(t *testing.T) {
 	var edits windowEdits
 	for revision := range uint64(2 * maxWindowEditCount) {
@@ -224,5 +171,26 @@ func TestWindowEditsKeepTheFirstTimeOfEachRevision(t *testing.T) {
 	decoded, err := decodeVerdicts((&sharedVerdicts{WindowEdits: edits}).encodeVerdicts(200))
 	if err != nil || len(edits) != maxWindowEditCount || !slices.Equal(decoded.WindowEdits, edits) {
 		t.Errorf("%+v decodes as %+v, %v", edits, decoded.WindowEdits, err)
+	}
+}
+
+// Neither the checkpoint nor the outboxes have an edit that 0.5.0 has applied, so a replay moves the refunds.
+func TestTakeoverFlagsTheRefundsOfAWindowThatWasEditedBeforeTheUpgrade(t *testing.T) {
+	for _, windows := range [][2]int{{3, 6}, {8, 3}} {
+		s := newLaneStoreWithWindow(t, windows[0])
+		s.tradeDays(0, 5)
+		s.sendRefunds(oneDay+9*time.Hour, 5, false)
+		s.tradeDays(6, 6)
+		s.editWindow(windows[1])
+		s.restartFromVersion8()
+		expected := s.sumCentralDay(1)[cell.RefundCents]
+		s.markLinesAsEstimates(s.a, s.b)
+		s.takeOverAt(6*oneDay + 12*time.Hour)
+		s.reportUntil(9*oneDay, s.a, s.b)
+		s.syncCentral()
+		if cents := s.sumCentralDay(1)[cell.RefundCents]; !s.isFlagged(5) || cents != expected && !s.isFlagged(1) {
+			t.Errorf("windows=%v: day 1 has refunds of %d cents after %d, and the unverified days are %v",
+				windows, cents, expected, s.GetStatus().Unverified)
+		}
 	}
 }

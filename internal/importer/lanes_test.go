@@ -16,7 +16,7 @@ func TestImportIntoAStoreWithLanesIsHistory(t *testing.T) {
 		map[string]any{"dates": []string{"2027-01-04"}}, nil))
 	var reply lane.Reply
 	for range 2 { // The second heartbeat shows that the outbox has the day's mark.
-		header := lane.Header{Lane: "a", Outbox: "a1", IsRestart: true, Doubts: reply.Doubts}
+		header := lane.Header{Version: lane.Version, Lane: "a", Outbox: "a1", IsRestart: true, Doubts: reply.Doubts}
 		must(0, s.gateway.Call(t.Context(), http.MethodPost, "/v1/transactions?"+header.Encode().Encode(), []byte{}, &reply))
 	}
 	s.checkImport("900", "", readSample("cases/till.yaml"), tillHeader+"1,2,2027-01-04 10:00,,milk,1,9.00,sale\n")

@@ -9,11 +9,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -304,9 +305,6 @@ type Summary struct {
 	// A checksum of the lanes that the writer has expected, by which its successor notices an edit that the catalog does
 	// not record. It is 0 if the writer has no lanes, or is of release 0.5.0.
 	LaneDigest uint32 `protobuf:"fixed32,40,opt,name=lane_digest,json=laneDigest,proto3" json:"lane_digest,omitempty"`
-	// The last business date of which a gateway of 0.5.0 may have judged a line of a lane,
-	// or 0. Only the writer's successor reads it.
-	UnmarkedThrough int32 `protobuf:"varint,41,opt,name=unmarked_through,json=unmarkedThrough,proto3" json:"unmarked_through,omitempty"`
 	// Set if released_through was ahead of the clock of the aggregator that got this version, so that it orders nothing.
 	// Like epoch, it is no part of a version's content.
 	IsClockAhead bool `protobuf:"varint,31,opt,name=is_clock_ahead,json=isClockAhead,proto3" json:"is_clock_ahead,omitempty"`
@@ -521,13 +519,6 @@ func (x *Summary) GetLaneRevision() uint64 {
 func (x *Summary) GetLaneDigest() uint32 {
 	if x != nil {
 		return x.LaneDigest
-	}
-	return 0
-}
-
-func (x *Summary) GetUnmarkedThrough() int32 {
-	if x != nil {
-		return x.UnmarkedThrough
 	}
 	return 0
 }
@@ -1248,7 +1239,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xbf\t\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\x9a\t\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1278,12 +1269,11 @@ const file_state_proto_rawDesc = "" +
 	"closed_day\x18\x1d \x01(\x05R\tclosedDay\x12#\n" +
 	"\rlane_revision\x18\x1e \x01(\x04R\flaneRevision\x12\x1f\n" +
 	"\vlane_digest\x18( \x01(\aR\n" +
-	"laneDigest\x12)\n" +
-	"\x10unmarked_through\x18) \x01(\x05R\x0funmarkedThrough\x12$\n" +
+	"laneDigest\x12$\n" +
 	"\x0eis_clock_ahead\x18\x1f \x01(\bR\fisClockAhead\x12)\n" +
 	"\x10final_retirement\x18  \x01(\x04R\x0ffinalRetirement\x12\x1d\n" +
 	"\n" +
-	"history_id\x18! \x01(\x06R\thistoryId\"\xfc\x03\n" +
+	"history_id\x18! \x01(\x06R\thistoryIdJ\x04\b)\x10*\"\xfc\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +

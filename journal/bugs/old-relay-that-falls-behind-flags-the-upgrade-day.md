@@ -8,3 +8,4 @@
 - **Not built.** Comparing only the line's date with the peer's saved claim. 0.5.0 can have rejected a line that is dated later.
 - **Open.** A relay that counts as behind still flags the days of its valid lines that are over 10 minutes late. 0.5.0 recorded no origin, so they look like copies. No fix was tried.
 - **Tests.** `gateway.TestOldRelayThatFallsBehindAfterTheUpgradeFlagsNoDay`, `gateway.TestOldRelayThatLastClaimedBeforeARejectionIsBehindAtTheUpgrade`; marked: `gateway.TestValidSaleOfARelayThatIsCutOffAcrossTheUpgradeFlagsNoDay`
+- **Since 0.7.0** such days are [flagged by rule](../decisions/only-one-release-back.md), and no test of this is marked.

@@ -7,3 +7,4 @@ Open.
 - **Cause.** `mayRepeatUnmarkedRejection` assumes that a relay with a current claim has no line of its peer left. A claim covers only the lane's own lines.
 - **Proposed,** not built. At the upgrade, count a relay as behind if its or its peer's last claim had one copy, until it claims two. No fix was tried.
 - **Test.** `gateway.TestOldRelayThatWasCutOffFromItsPeerFlagsARepeatedConflict`, marked. It checks the missing flag, not the sum.
+- **Since 0.7.0** such days are [flagged by rule](../decisions/only-one-release-back.md), and no test of this is marked.

@@ -9,3 +9,4 @@
   The adopted version and the replay then equal those of a clean takeover with that many more sales. The only rule that covers it flags the day of every upgrade in which a standby takes over, so it was not built.
   Marking the days at an upgrade in place was considered too. The log lacks the rejections that went into a snapshot, and a standby has no such log.
 - **Test.** `gateway.TestReplayFlagsAResolvedRejectionOfAReleasedHour`. Marked: `gateway.TestReplayFlagsAResolvedRejectionOfAnOpenDay`.
+- **Since 0.7.0** such days are [flagged by rule](../decisions/only-one-release-back.md), and no test of this is marked.

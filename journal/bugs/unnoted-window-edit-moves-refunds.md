@@ -13,3 +13,4 @@
 - **Cost.** A recovered sale whose return had overtaken it flags that return's day too, up to the upgrade. Exempting each window with a new sale was tried first, and hid the move.
 - **Still open** beside new refunds of the day's own sales that are at least as high. The cells do not show which refunds they hold. Marked: `gateway.TestWindowRaisedBeforeTheUpgradeMovesNoRefundBesideNewRefunds`.
 - **Test.** `gateway.TestEditThatOnlyTheSuccessorReceivesMovesNoRefund`, `gateway.TestWindowRaisedBeforeTheUpgradeMovesNoRefund`, and every fifth seed of `recovery.TestRandomTakeoversChangeNoExactDay`.
+- **Since 0.7.0** such days are [flagged by rule](../decisions/only-one-release-back.md), and no test of this is marked.

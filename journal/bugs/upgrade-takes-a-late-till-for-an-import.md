@@ -15,3 +15,4 @@
 The [rule on numbers](import-and-till-share-a-letter.md) was not extended to plain ones: two sources that both count from 1 overlap by chance, and the marked test's till does not continue its numbers.
 
 **Tests.** `gateway.TestOneLateSaleMakesNoUnmarkedImport`, `gateway.TestNightlyUploadOfPlainNumbersIsNoUnmarkedImport`.
+- **Since 0.7.0** such days are [flagged by rule](../decisions/only-one-release-back.md), and no test of this is marked.

@@ -26,3 +26,5 @@ Only a series with letters now counts as a till's. Those had no flag before, and
 - An import and a till with the same letters are told apart [by their numbers](../bugs/import-and-till-share-a-letter.md).
 - A till's lane with a watcher's spelling that has not traded since the upgrade is flagged by another lane's refund of an undated id.
 - A till's id is parsed once more while a series remains, which is one correction window.
+
+0.7.0 has [replaced this rule](only-one-release-back.md).

@@ -77,6 +77,7 @@ func openFixture(t *testing.T, path string) *runner {
 	// The directory may have an unsent settle and an unresolved conflict.
 	r.affectedDays, r.isPrivacyExempt, r.hasConflict = newDaySet(0, getDay(r.now)), true, true
 	r.awaitsAdoption, r.replayTime, r.replaySeed = true, r.now, uint64(len(saved.Journal))
+	r.hasUnmarkedRecords = true
 	r.startGateway(saved.Files, false)
 	return r
 }

@@ -38,6 +38,7 @@ func (o *outbox) loseDisk(now time.Duration) {
 func (o *outbox) deliverBatch(m *machine, now time.Duration, maxLineCount int) []gateway.Rejection {
 	cursor := requireValue(m.gateway.IngestLane(protocol.Header{Lane: o.laneID}, nil)).Lane
 	header := protocol.Header{Lane: o.laneID, Outbox: fmt.Sprint("outbox-", o.lossCount), First: cursor.NextSequence}
+	header.Version = protocol.Version
 	if cursor.Outbox != header.Outbox || cursor.NextSequence < o.firstSequence {
 		header.First, header.IsRestart = o.firstSequence, true
 	}

@@ -104,6 +104,8 @@ type runner struct {
 	reversibleDays daySet
 	// awaitsAdoption is set from a disk fault until the next sync.
 	awaitsAdoption bool
+	// hasUnmarkedRecords is set if a release before 0.6.0 has written the directory.
+	hasUnmarkedRecords bool
 	// isPrivacyExempt is set if the next sync may have a forced release, or follows a lost version.
 	isPrivacyExempt bool
 	lastAcceptTime  time.Duration
@@ -290,6 +292,12 @@ func (r *runner) finishHistory() {
 		tradingDays |= newDaySet(getDay(t.Time), getDay(t.Time))
 	}
 	flaggedDays := r.latest.flaggedDays & tradingDays
+	for _, gap := range r.gateway.GetStatus().Unverifiable {
+		if r.hasUnmarkedRecords && gap.Reason == "unlinked_refund" { // Those of a replay can be an import's.
+			firstDay := cell.GetDay(startTime)
+			flaggedDays &^= newDaySet(int(gap.First-firstDay), int(gap.Last-firstDay))
+		}
+	}
 	switch {
 	case !r.hasWholeReplays && flaggedDays != 0:
 		r.counters["histories_with_final_flag"]++

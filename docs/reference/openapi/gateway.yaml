@@ -31,7 +31,7 @@ paths:
         - {name: through, in: query, schema: {type: string, format: date-time}, description: The end of the lane's claim.}
         - {name: except, in: query, schema: {type: string}, description: "Spans that the claim omits, as MS-MS,MS-MS."}
         - {name: copies, in: query, schema: {type: integer, enum: [1, 2]}, description: The copies of a sale at its reply.}
-        - {name: protocol, in: query, schema: {type: integer, enum: [1, 2]}, description: The sender's protocol version.}
+        - {name: protocol, in: query, schema: {type: integer, enum: [2]}, description: The sender's protocol version. Required with outbox.}
         - {name: secret, in: query, schema: {type: string}, description: Only a caller that repeats it gets the cursor.}
         - {name: sign_off, in: query, schema: {type: boolean}, description: The claim may exceed the gateway's clock.}
         - {name: losses, in: query, schema: {type: string}, description: Omitted spans in which lines may be lost.}

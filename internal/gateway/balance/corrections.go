@@ -24,10 +24,6 @@ type DayFacts struct {
 	IsSettled bool
 	// WasCurrent is set if the adopted version had every lane's lines of the day so far, and no doubt about it.
 	WasCurrent bool
-	// WasWhole is set if that version had also closed the day, with nothing withheld.
-	WasWhole bool
-	// LacksWindow is set if no gateway has noted the window of some refunds of the day.
-	LacksWindow bool
 	// HasAllVerdicts is set if the log books as a refund each void of the day that an earlier gateway has.
 	HasAllVerdicts bool
 	// SaleCount counts the log's sales, including the cancelled ones.

@@ -24,8 +24,6 @@ type requirement struct {
 	// kept only until the group is proven or a record is deleted.
 	CancellableAmounts []basket.Amount `json:"cancellable_amounts,omitempty"`
 	PaidAmounts        []basket.Amount `json:"paid_amounts,omitempty"`
-	// ReversedCents sums the returns of the group's sales that the log's voids reverse.
-	ReversedCents int64 `json:"reversed_cents,omitempty"`
 	// Excess is the effects of the log minus the adopted amounts.
 	Excess Amounts `json:"excess,omitzero"`
 	Shortfall

@@ -11,32 +11,18 @@ import (
 )
 
 // compareSettledGroups makes each settled group whose log differs from its cells unproven and flagged. It compares a
-// group once, when the log first determines it, since a later arrival is new to the cells. Any other group can
-// gain transactions, so only a move of its refunds counts, and only if their window is not known.
+// group once, when the log first determines it, since a later arrival is new to the cells.
 func (r *reconciliation) compareSettledGroups() {
 	isExempt := func(day cell.Day) bool {
 		facts := r.getFacts(day)
-		return !facts.IsSettled && (!facts.WasWhole || !facts.LacksWindow) || facts.HasTotals
+		return !facts.IsSettled || facts.HasTotals
 	}
-	hasOtherWindow := false
 	for _, g := range r.Groups {
 		if g.IsCompared || slices.ContainsFunc(g.Days, isExempt) || !r.isKnown(g) {
 			continue
 		}
 		g.IsCompared, r.hasChanged = true, true
-		isRevisable := slices.ContainsFunc(g.Days, func(day cell.Day) bool { return !r.getFacts(day).IsSettled })
-		if isRevisable && g.hasMovedRefunds() || !isRevisable && !g.reproducesCells() {
-			g.refuteLog()
-			hasOtherWindow = hasOtherWindow || g.hasMovedRefunds()
-		}
-	}
-	// The cells of a day that was not whole cannot show that its refunds had that other window too.
-	isUncompared := func(day cell.Day) bool {
-		facts := r.getFacts(day)
-		return facts.LacksWindow && facts.WasCurrent && !facts.WasWhole && !facts.HasTotals
-	}
-	for _, g := range r.Groups {
-		if hasOtherWindow && slices.ContainsFunc(g.Days, isUncompared) {
+		if !g.reproducesCells() {
 			g.refuteLog()
 		}
 	}
@@ -45,18 +31,6 @@ func (r *reconciliation) compareSettledGroups() {
 func (g *group) refuteLog() {
 	g.IsRefuted, g.UnprovenDays = true, slices.Clone(g.Days)
 	g.setFlag()
-}
-
-// AddReversal follows AddEffect for the void of a return of cents, which was linked to a sale of saleDay.
-func (l *Ledger) AddReversal(saleDay cell.Day, cents int64) {
-	l.ensureGroup(saleDay).ReversedCents += max(cents, 0)
-}
-
-// hasMovedRefunds reports whether the log books refunds on another day than the cells of g, by more than the voids of
-// returns explain. A new sale can have moved them, but so can another window.
-func (g *group) hasMovedRefunds() bool {
-	excess := g.addRebookings(g.Excess)
-	return excess.Refunds.Cents+g.ReversedCents < min(excess.Paid.Cents, 0)
 }
 
 // addRebookings returns sum, which has the effects of the log, with the bookings of the balance.

@@ -57,7 +57,7 @@ type Record struct {
 	// HasDerivedID marks a transaction whose id an import has derived, and IsWatched one whose id a watcher has. Only a
 	// derived record has a target, so they are encoded as the targets importMark and watcherMark.
 	HasDerivedID, IsWatched bool
-	// IsFromOldOutbox marks one whose id a watcher of 0.5.0 can have derived. It is encoded as oldOutboxMark.
+	// IsFromOldOutbox marks one that an outbox of 0.5.0 has saved without its origin. It is encoded as oldOutboxMark.
 	IsFromOldOutbox bool
 	// SuffixBytes is the length of the suffix that id got when it was resubmitted as a conflict, or 0.
 	SuffixBytes int

@@ -153,6 +153,10 @@ func (s *server) checkImporter(request *http.Request, dates []cell.Day) error {
 	if earliest, _ := calendar.GetSlot(now.Add(-time.Minute)); dates[0] < earliest || dates[0] > today {
 		return nil
 	}
+	return newOldImporterRefusal()
+}
+
+func newOldImporterRefusal() error {
 	return refusal.New(refusal.Conflict, "an importer of 0.5.0 or earlier does not mark the ids that it derives; "+
 		"upgrade the storesum command or Go client, or set a User-Agent in another program")
 }

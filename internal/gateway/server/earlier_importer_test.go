@@ -38,3 +38,21 @@ func TestImporterOfRelease050IsRefused(t *testing.T) {
 		}
 	}
 }
+
+// An import that spans the gateway's upgrade is past that listing.
+func TestHistoryOfAnImporterOfRelease050IsRefused(t *testing.T) {
+	s := newTestServer(t)
+	for userAgent, expectedStatus := range map[string]int{
+		"Go-http-client/1.1": http.StatusConflict, "curl/8.5.0": http.StatusOK,
+	} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost,
+			"http://localhost/v1/transactions?history=true", strings.NewReader(formatSales(1)))
+		request.Header.Set("Authorization", "Bearer admin")
+		request.Header.Set("User-Agent", userAgent)
+		response := httptest.NewRecorder()
+		NewHandler(s.config).ServeHTTP(response, request)
+		if response.Code != expectedStatus {
+			t.Errorf("%s: got status %d and %s, expected %d", userAgent, response.Code, response.Body, expectedStatus)
+		}
+	}
+}

@@ -49,10 +49,11 @@ func TestLaneRepliesHaveTheCursor(t *testing.T) {
 	const cursor = `"lane":{"outbox":"x","next_sequence":2}`
 	s.checkExchanges(
 		exchange{"pos", lanePattern, "", http.StatusOK, `"lane":{"outbox":"","next_sequence":0}`},
-		exchange{"pos", lanePattern + "&outbox=x&first=0&restart=true", formatSales(2), http.StatusOK, cursor},
-		exchange{"pos", lanePattern + "&outbox=x&first=3", formatSales(3), http.StatusConflict, cursor},
-		exchange{"pos", lanePattern + "&outbox=x&first=2", formatSales(3), http.StatusOK, `"duplicate_lines":[1,2]`},
-		exchange{"pos", lanePattern + "&outbox=x", "", http.StatusBadRequest, "first is"},
+		exchange{"pos", lanePattern + "&protocol=2&outbox=x&first=0&restart=true", formatSales(2), http.StatusOK, cursor},
+		exchange{"pos", lanePattern + "&protocol=2&outbox=x&first=3", formatSales(3), http.StatusConflict, cursor},
+		exchange{"pos", lanePattern + "&protocol=2&outbox=x&first=2", formatSales(3), http.StatusOK, `"duplicate_lines":[1,2]`},
+		exchange{"pos", lanePattern + "&protocol=2&outbox=x", "", http.StatusBadRequest, "first is"},
+		exchange{"pos", transactionsPattern + "?lane=till-7&outbox=x&first=5", "", http.StatusBadRequest, "to 0.6.0"},
 		exchange{"admin", lanePattern + "&history=true", "", http.StatusBadRequest, "history does not apply"},
 		exchange{"pos", transactionsPattern, formatSales(1), http.StatusConflict, "has lanes"})
 	s.config.GetSyncStatus = func() SyncStatus { return SyncStatus{IsFenced: true} }
@@ -62,7 +63,7 @@ func TestLaneRepliesHaveTheCursor(t *testing.T) {
 
 func TestCopyCountIsPublicAndLanesAreLocal(t *testing.T) {
 	s := newLaneServer(t)
-	const heartbeat = lanePattern + "&outbox=x&first=0&restart=true" + laneClaim
+	const heartbeat = lanePattern + "&protocol=2&outbox=x&first=0&restart=true" + laneClaim
 	s.checkExchanges(
 		exchange{"admin", "GET /v1/status", "", http.StatusOK, `"copies":1,"lanes":[{"id":"till-7","silent":true`},
 		exchange{"pos", heartbeat, "", http.StatusOK, ""},

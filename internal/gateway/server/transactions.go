@@ -25,6 +25,9 @@ func (s *server) postTransactions(writer http.ResponseWriter, request *http.Requ
 	if err != nil && query.Has("derived_ids") {
 		return nil, httpapi.NewInvalidError("derived_ids is %q; expected true or false", query.Get("derived_ids"))
 	}
+	if isHistory && !query.Has("derived_ids") && hasDefaultUserAgent(request) {
+		return nil, newOldImporterRefusal()
+	}
 	ingest := s.Gateway.Ingest
 	if hasDerivedIDs {
 		ingest = s.Gateway.IngestDerived

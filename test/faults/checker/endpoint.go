@@ -57,6 +57,7 @@ func (e *endpoint) fetchResponse(
 	if e.isForwarded {
 		request.Header.Set("Forwarded", "for=unknown")
 	}
+	request.Header.Set("User-Agent", "storesum-checker") // A gateway refuses history with Go's default.
 	if entityTag != "" {
 		request.Header.Set("If-None-Match", entityTag)
 	}
