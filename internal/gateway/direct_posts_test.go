@@ -134,7 +134,8 @@ func TestFailedBatchOfALaneFlagsNothing(t *testing.T) {
 	s := newSyncedLaneStore(t)
 	s.disk.FailWrites(s.disk.GetWriteCount()+1, s.disk.GetWriteCount()+1)
 	lines := encodeLines(t, []simulate.Transaction{newReturn("return", firstLaneSaleID, oneDay, 100)})
-	if _, err := s.IngestLane(lane.Header{Version: lane.Version, Lane: "a", Outbox: "a2", IsRestart: true}, lines); err == nil {
+	header := lane.Header{Version: lane.Version, Lane: "a", Outbox: "a2", IsRestart: true}
+	if _, err := s.IngestLane(header, lines); err == nil {
 		t.Fatal("IngestLane has succeeded, expected a failed write")
 	}
 	s.requireHealed()

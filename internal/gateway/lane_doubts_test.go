@@ -75,7 +75,8 @@ func TestOutdatedDoubtsOfAnOutboxMakeNoGap(t *testing.T) {
 }
 
 func TestUnreadableDoubtsAreRefused(t *testing.T) {
-	_, err := newLaneStore(t).IngestLane(lane.Header{Version: lane.Version, Lane: "a", Outbox: "a1", IsRestart: true, Doubts: "AQ"}, nil)
+	header := lane.Header{Version: lane.Version, Lane: "a", Outbox: "a1", IsRestart: true, Doubts: "AQ"}
+	_, err := newLaneStore(t).IngestLane(header, nil)
 	if refusal.GetCode(err) != refusal.Invalid {
 		t.Errorf("IngestLane returned %v, expected an invalid request", err)
 	}

@@ -18,7 +18,8 @@ func TestCursorIsAsDurableAsItsBatch(t *testing.T) {
 	if err != nil || !report.IsOutOfSequence || report.Lane.NextSequence != 3 || s.getRecorded().Footfall != 3 {
 		t.Fatalf("a batch that skips a number gives %+v, %v; expected the cursor 3, and nothing saved", report, err)
 	}
-	report, err = s.IngestLane(lane.Header{Version: lane.Version, Lane: "a", Outbox: "a2", PreviousOutbox: "a1", First: 3}, lines)
+	header := lane.Header{Version: lane.Version, Lane: "a", Outbox: "a2", PreviousOutbox: "a1", First: 3}
+	report, err = s.IngestLane(header, lines)
 	expected := lane.Position{Outbox: "a2", NextSequence: 5}
 	if err != nil || report.Lane != expected || !slices.Equal(report.DuplicateLines, []int{2}) {
 		t.Fatalf("the next batch gives %+v, %v; expected %+v and the duplicate line 2", report, err, expected)

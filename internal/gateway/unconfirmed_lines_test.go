@@ -72,7 +72,7 @@ func TestBatchOfLaneProtocol1IsRefused(t *testing.T) {
 	s := newLaneStore(t)
 	lines := encodeLines(t, newSales("sale", 1, 0))
 	_, err := s.IngestLane(lane.Header{Lane: "a", Outbox: "a1", IsRestart: true}, lines)
-	if err == nil || !strings.Contains(err.Error(), "upgrade its relay") || s.engine.state.Lanes.Cursors["a"].Outbox != "" {
+	if err == nil || !strings.Contains(err.Error(), "upgrade its relay") || len(s.engine.state.Lanes.Cursors) > 0 {
 		t.Errorf("IngestLane returns %v, expected a refusal that leaves no cursor", err)
 	}
 }

@@ -173,9 +173,10 @@ func (e *engine) listWatchedFlags() daySet {
 	return days
 }
 
-// listAwaitedTotals returns lane.Reply.AwaitedTotals.
+// listAwaitedTotals returns lane.Reply.AwaitedTotals. The totals of a cleared day would make it a mismatch again.
 func (e *engine) listAwaitedTotals(reading clockReading) (awaited daySet) {
 	endedDays := daySet{{First: e.getReplayStart(), Last: e.getDay(reading.now.Unix()) - 1}}
+	endedDays.removeAll(slices.Concat(e.builder.gaps[wire.Gap_CLEARED], e.builder.gaps[wire.Gap_CLEARED_SILENCE]))
 	for day := range e.state.Watched.UnverifiedDays.intersect(endedDays).iterateDays {
 		if !e.getStatedTotals(day).canVerify() {
 			awaited.add(day, day)

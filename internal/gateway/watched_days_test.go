@@ -86,6 +86,16 @@ func TestDayOfALaneWithFilesIsUnverifiedUntilItsTotalsAgree(t *testing.T) {
 	}
 }
 
+func TestClearedMismatchAwaitsNoTotals(t *testing.T) {
+	s := newWatchingStore(t)
+	s.tradeInBothLanes(oneDay + 9*time.Hour)
+	s.reportUntil(2*oneDay+8*time.Hour, s.a, s.b)
+	s.closeAsRelay(1, 41)
+	_, err := s.ClearGaps(getTestDay(1), getTestDay(1))
+	s.requireNoError(err)
+	s.requireAwaitedTotals()
+}
+
 func TestDayWhoseFilesHaveAllVanishedIsUnverified(t *testing.T) {
 	s := newWatchingStore(t)
 	s.sendThrough(s.a)

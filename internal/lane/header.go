@@ -130,18 +130,6 @@ func (h Header) IsHandshake() bool { return h.Outbox == "" }
 
 func (h Header) listOmitted() []Span { return slices.Concat(h.Except, h.Losses, h.Pending) }
 
-// ConvertToVersion1 returns h without the parameters that a gateway of version 1 refuses. It omits no less time.
-func (h Header) ConvertToVersion1() Header {
-	converted := Header{
-		Lane: h.Lane, Outbox: h.Outbox, PreviousOutbox: h.PreviousOutbox, First: h.First, IsRestart: h.IsRestart,
-		Since: h.Since, Through: h.Through, CopyCount: h.CopyCount,
-	}
-	if !h.Through.IsZero() {
-		converted.Except = JoinSpans(h.listOmitted(), MaxExceptCount)
-	}
-	return converted
-}
-
 // Encode returns h as query parameters.
 func (h Header) Encode() url.Values {
 	query := url.Values{"lane": {h.Lane}}

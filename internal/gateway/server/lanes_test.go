@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	lanePattern = transactionsPattern + "?lane=till-7"
-	laneClaim   = "&since=2027-01-01T00:00:00Z&through=2027-01-07T21:00:00Z"
+	lanePattern  = transactionsPattern + "?lane=till-7"
+	batchPattern = lanePattern + "&protocol=2&outbox=x"
+	laneClaim    = "&since=2027-01-01T00:00:00Z&through=2027-01-07T21:00:00Z"
 )
 
 func newLaneServer(t *testing.T) *testServer {
@@ -49,10 +50,10 @@ func TestLaneRepliesHaveTheCursor(t *testing.T) {
 	const cursor = `"lane":{"outbox":"x","next_sequence":2}`
 	s.checkExchanges(
 		exchange{"pos", lanePattern, "", http.StatusOK, `"lane":{"outbox":"","next_sequence":0}`},
-		exchange{"pos", lanePattern + "&protocol=2&outbox=x&first=0&restart=true", formatSales(2), http.StatusOK, cursor},
-		exchange{"pos", lanePattern + "&protocol=2&outbox=x&first=3", formatSales(3), http.StatusConflict, cursor},
-		exchange{"pos", lanePattern + "&protocol=2&outbox=x&first=2", formatSales(3), http.StatusOK, `"duplicate_lines":[1,2]`},
-		exchange{"pos", lanePattern + "&protocol=2&outbox=x", "", http.StatusBadRequest, "first is"},
+		exchange{"pos", batchPattern + "&first=0&restart=true", formatSales(2), http.StatusOK, cursor},
+		exchange{"pos", batchPattern + "&first=3", formatSales(3), http.StatusConflict, cursor},
+		exchange{"pos", batchPattern + "&first=2", formatSales(3), http.StatusOK, `"duplicate_lines":[1,2]`},
+		exchange{"pos", batchPattern, "", http.StatusBadRequest, "first is"},
 		exchange{"pos", transactionsPattern + "?lane=till-7&outbox=x&first=5", "", http.StatusBadRequest, "to 0.6.0"},
 		exchange{"admin", lanePattern + "&history=true", "", http.StatusBadRequest, "history does not apply"},
 		exchange{"pos", transactionsPattern, formatSales(1), http.StatusConflict, "has lanes"})
@@ -63,7 +64,7 @@ func TestLaneRepliesHaveTheCursor(t *testing.T) {
 
 func TestCopyCountIsPublicAndLanesAreLocal(t *testing.T) {
 	s := newLaneServer(t)
-	const heartbeat = lanePattern + "&protocol=2&outbox=x&first=0&restart=true" + laneClaim
+	const heartbeat = batchPattern + "&first=0&restart=true" + laneClaim
 	s.checkExchanges(
 		exchange{"admin", "GET /v1/status", "", http.StatusOK, `"copies":1,"lanes":[{"id":"till-7","silent":true`},
 		exchange{"pos", heartbeat, "", http.StatusOK, ""},

@@ -23,6 +23,7 @@ type claimSink struct{}
 
 func (claimSink) Call(_ context.Context, _, path string, _, response any) error {
 	target, err := url.Parse(path)
+	response.(*outbox.Report).Version = lane.Version
 	response.(*outbox.Report).Lane = lane.Position{Outbox: target.Query().Get("outbox")}
 	return err
 }
