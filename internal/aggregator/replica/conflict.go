@@ -80,6 +80,7 @@ func (n *Node) mergeConflict(s *store, conflict *wire.Conflict) {
 		conflict = extendConflict(conflict, local)
 	}
 	n.state.conflicts[s.code], n.state.isDirty = conflict, true
+	s.shard.changeCount++
 	n.recordStateChange()
 	n.listConflicts()
 }

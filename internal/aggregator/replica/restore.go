@@ -24,6 +24,11 @@ func IsFinal(summary *wire.Summary, store *chain.Store) bool {
 		summary.GetFinalRetirement() != 0 && summary.FinalRetirement == store.Retirement.Revision
 }
 
+// IsRestored reports whether promisedEpoch makes store, with the state of summary, one of the RestoredStores.
+func IsRestored(summary *wire.Summary, promisedEpoch uint64, store *chain.Store) bool {
+	return crdt.IsRestored(max(summary.GetEpoch(), store.AcceptedEpoch), promisedEpoch) && !IsFinal(summary, store)
+}
+
 // adoptFinalMark saves the mark with which a peer's restore has proved the local state to be final. Anti-entropy would
 // not bring it, since the head is the same.
 func (n *Node) adoptFinalMark(s *store) {
@@ -60,9 +65,10 @@ func (n *Node) GetRestoredStores() *RestoredStores {
 // trackRestore follows each change of the local entry, the visible state or the catalog entry of s.
 func (n *Node) trackRestore(s *store) {
 	var epoch uint64
-	listed := &n.catalog.Stores[s.code]
-	isRestored := crdt.IsRestored(max(s.visible.GetEpoch(), listed.AcceptedEpoch), s.local.promise.Epoch)
-	if s.shard != nil && s.local.isReady && isRestored && !IsFinal(s.visible, listed) {
+	if s.shard != nil {
+		s.shard.changeCount++
+	}
+	if s.shard != nil && s.local.isReady && IsRestored(s.visible, s.local.promise.Epoch, &n.catalog.Stores[s.code]) {
 		epoch = s.local.promise.Epoch
 	}
 	if n.restored.current[s.code] == epoch {

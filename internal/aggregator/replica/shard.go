@@ -24,6 +24,8 @@ type shard struct {
 	isPlacementConfirmed bool
 	// forkedStores holds the unready stores that R4 keeps from recovering.
 	forkedStores map[chain.StoreCode]bool
+	// changeCount is cut.ShardState.ChangeCount.
+	changeCount uint64
 	exclusionProgress
 }
 

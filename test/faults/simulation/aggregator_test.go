@@ -20,6 +20,7 @@ var discardLogger = slog.New(slog.DiscardHandler)
 type aggregatorImage struct {
 	catalog *chain.Catalog
 	files   map[string][]byte
+	votes   registerVotes
 }
 
 type aggregator struct {
@@ -37,6 +38,9 @@ type aggregator struct {
 	hasLostData bool
 	pausedUntil time.Duration
 	isDead      bool // No process starts.
+	votes       registerVotes
+	// syncDelay and frameDelay slow each write, and each frame that the node sends or receives.
+	syncDelay, frameDelay time.Duration
 }
 
 // process is one run of an aggregator. It implements replica.Disk and replica.Network.
@@ -44,6 +48,9 @@ type process struct {
 	*aggregator
 	node *replica.Node
 	db   *storage.DB
+	// cuts and register run only in a world with cuts.
+	cuts     *cutProcess
+	register *registerProcess
 	// repairs runs only in a world with runsRepairs.
 	repairs repair.Controller
 	// hasLatentDamage is set from the corruption of a file until the node has handled it.
@@ -61,11 +68,12 @@ func newAggregator(w *world, id string) *aggregator {
 }
 
 func (a *aggregator) copyDisk() aggregatorImage {
-	return aggregatorImage{a.catalog, a.disk.CopyFiles()}
+	return aggregatorImage{a.catalog, a.disk.CopyFiles(), a.votes}
 }
 
 func (a *aggregator) replaceDisk(image aggregatorImage) {
 	a.process, a.catalog, a.disk = nil, image.catalog, newDisk(a.world, image.files)
+	a.votes = image.votes
 }
 
 func (a *aggregator) startProcess() {
@@ -93,7 +101,10 @@ func (a *aggregator) startProcess() {
 		CanAdmit: p.canAdmit, SoleReplicaDelay: 700 * time.Millisecond,
 	}, a.catalog, a.catalog.Placement.Number)
 	p.readRecords()
-	w.scheduleRepeatedly(60*time.Millisecond, func() bool {
+	if w.cuts != nil {
+		p.register, p.cuts = newRegisterProcess(p), newCutProcess(p)
+	}
+	w.scheduleRepeatedly(w.tickInterval, func() bool {
 		if w.now >= a.pausedUntil {
 			p.runStep(p.node.Tick)
 		}
@@ -126,8 +137,12 @@ func (p *process) runStep(step func()) {
 		return
 	}
 	p.node.Flush()
+	if p.cuts != nil {
+		p.cuts.node.Flush()
+		p.node.Flush()
+	}
 	p.disconnectRestoredStores()
-	if p.hasLostData && !p.hasLatentDamage && p.catalog == w.catalog && p.node.IsReady() {
+	if p.hasLostData && !p.hasLatentDamage && p.catalog == w.catalog && p.node.IsReady() && p.register.isReady() {
 		p.hasLostData = false
 		w.recordEvent("aggregator recovered", p.id)
 		w.checkDurability()
@@ -145,8 +160,10 @@ func (p *process) disconnectRestoredStores() {
 	}
 }
 
-func (p *process) scheduleStep(step func()) {
-	p.world.schedule(p.world.drawLatency(), func() { p.runStep(step) })
+func (p *process) scheduleStep(step func()) { p.scheduleDelayedStep(0, step) }
+
+func (p *process) scheduleDelayedStep(delay time.Duration, step func()) {
+	p.world.schedule(delay+p.world.drawLatency(), func() { p.runStep(step) })
 }
 
 // scheduleScrub finds the corrupted files, and checkpoints so that their removal is durable.
@@ -175,12 +192,20 @@ func (p *process) readRecords() {
 }
 
 func (p *process) installCatalog(catalog *chain.Catalog) {
-	if catalog.Revision > p.catalog.Revision {
-		p.catalog = catalog
-		p.db.SetCatalog(catalog)
-		p.node.SetCatalog(catalog, catalog.Placement.Number)
-		p.readRecords()
+	switch {
+	case catalog.Revision <= p.catalog.Revision:
+	case p.register != nil:
+		_ = p.register.node.InstallValue(p.world.cuts.values[catalog]) // A full disk refuses it until the next offer.
+	default:
+		p.switchCatalog(catalog)
 	}
+}
+
+func (p *process) switchCatalog(catalog *chain.Catalog) {
+	p.catalog = catalog
+	p.db.SetCatalog(catalog)
+	p.node.SetCatalog(catalog, catalog.Placement.Number)
+	p.readRecords()
 }
 
 func (p *process) DropShards(shards []chain.ShardCode, catalogDigest uint64) {
@@ -216,7 +241,7 @@ func (p *process) Send(nodeID string, _ wire.Priority, message *wire.PeerMessage
 func (p *process) scheduleWrite(stage func() error, done func(error)) {
 	p.scheduleStep(func() {
 		stageError := stage()
-		p.scheduleStep(func() {
+		p.scheduleDelayedStep(p.syncDelay, func() {
 			err := p.db.Sync()
 			if err == nil {
 				err = stageError
@@ -267,7 +292,11 @@ func (p *process) SaveState(state *wire.ReplicaState, done func(error)) {
 
 func (p *process) Publish(heads []crdt.StoreHead, done func()) {
 	p.scheduleStep(func() {
-		p.db.Publish(heads)
+		if p.cuts == nil {
+			p.db.Publish(heads)
+		} else {
+			p.world.cuts.recordCommits(heads, p.world.now)
+		}
 		done()
 	})
 }

@@ -21,7 +21,7 @@ func (w *world) editCatalog() bool {
 		next.Stores = append(next.Stores, store)
 	}
 	w.recordEvent("catalog edited", next.Revision)
-	w.catalog = next
+	w.proposeCatalog(next)
 	return true
 }
 

@@ -83,8 +83,8 @@ func (w *world) checkConfirmation(store chain.StoreCode, c *connection, message 
 	switch {
 	case c.process.catalog != w.catalog:
 		return // A replica of an earlier placement may have dropped the shard since its last report.
-	case message.GetAck() > 0 && message.GetAck() == c.lastPush.Version:
-		isHolder = matchHead(store, c.lastPush)
+	case message.GetAck() > 0 && message.GetAck() == c.lastPush.GetVersion():
+		isHolder = matchHead(store, crdt.GetHead(c.lastPush))
 	case message.GetConflictSaved():
 		isHolder = func(a *aggregator) bool { return a.savedState.GetConflicts()[store] != nil }
 	default:

@@ -15,7 +15,7 @@ func (w *world) allowDataLoss(a *aggregator) bool {
 			lostCount++
 		}
 	}
-	a.hasLostData = a.hasLostData || 2*lostCount < len(w.aggregators)-1
+	a.hasLostData = a.hasLostData || lostCount <= w.maxLostCount
 	return a.hasLostData
 }
 
@@ -31,7 +31,7 @@ func (w *world) loseDisk(a *aggregator, isEmpty bool) {
 	}
 	name, image := "aggregator old disk", a.backup
 	if isEmpty {
-		name, image.files = "aggregator empty disk", nil
+		name, image = "aggregator empty disk", aggregatorImage{catalog: image.catalog}
 	}
 	a.replaceDisk(image)
 	w.crashAggregator(name, a)

@@ -37,8 +37,8 @@ type connection struct {
 	target  *aggregator
 	process *process
 	session *replica.Session
-	// lastPush is the head of the last push that the session received.
-	lastPush  crdt.Head
+	// lastPush is the summary of the last push that the session received.
+	lastPush  *wire.Summary
 	isAborted bool
 }
 
@@ -102,10 +102,12 @@ func (g *gateway) openConnection() {
 	c.process = c.target.process
 	c.session = replica.NewSession(g.store, func(message *wire.AggregatorMessage) {
 		w.checkConfirmation(g.store, c, message)
-		w.sendMessage(c.target.id, g.id, func() {
-			if g.connection == c {
-				g.handleMessage(message)
-			}
+		c.process.cuts.waitForCut(g.store, c.lastPush, message, func(reply *wire.AggregatorMessage) {
+			w.sendMessage(c.target.id, g.id, func() {
+				if g.connection == c {
+					g.handleMessage(reply)
+				}
+			})
 		})
 	})
 	g.connection = c
@@ -149,7 +151,7 @@ func (g *gateway) sendNextRequest() {
 	g.request, g.deadline = request, g.world.now+replyTimeout
 	c = g.connection
 	g.callAggregator(func(node *replica.Node) {
-		c.lastPush = crdt.GetHead(request.GetPush().GetSummary())
+		c.lastPush = request.GetPush().GetSummary()
 		node.HandleGatewayMessage(c.session, request)
 	})
 }
@@ -172,12 +174,14 @@ func (g *gateway) handleMessage(message *wire.AggregatorMessage) {
 	case *wire.AggregatorMessage_Ack:
 		w.recordAck(g, crdt.GetHead(g.request.GetPush().Summary))
 		w.injectFork(g)
+		w.startFollowingRead()
 	case *wire.AggregatorMessage_Diverged:
 		g.manifest = body.Diverged
 	case *wire.AggregatorMessage_State:
 		w.recordEvent("gateway restored", g.id)
 	case *wire.AggregatorMessage_ConflictSaved:
 		w.recordConflict(g, g.request.GetFencedDays())
+		w.startFollowingRead()
 	}
 	if message.Conflict != nil {
 		g.disk.adoptConflict(message.Conflict)

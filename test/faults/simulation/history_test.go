@@ -141,8 +141,12 @@ func (w *world) recordDecision(store chain.StoreCode, head crdt.Head) {
 
 var errUnavailable = errors.New("unavailable")
 
-// startQuery reads one store through the barrier of one aggregator, and checks the answer.
+// startQuery reads one store through the barrier of one aggregator, or from its cuts, and checks the answer.
 func (w *world) startQuery(p *process, store chain.StoreCode, done func(*wire.Summary, error)) {
+	if w.cuts != nil {
+		w.startPage(p, func(result page) { done(result.getSummary(store)) })
+		return
+	}
 	before := w.history[store]
 	p.runStep(func() {
 		shards := []chain.ShardCode{p.catalog.Stores[store].Shard}
@@ -153,7 +157,8 @@ func (w *world) startQuery(p *process, store chain.StoreCode, done func(*wire.Su
 			}
 			summary, salesCents, err := p.readVisible(store)
 			if err == nil {
-				w.checkAnswer(p, store, summary, salesCents, before)
+				_, hasConflict := (*p.node.GetConflicts())[store]
+				w.checkAnswer(p, store, storeAnswer{summary, salesCents, hasConflict}, before)
 			}
 			done(summary, err)
 		})
@@ -170,20 +175,24 @@ func (p *process) readVisible(store chain.StoreCode) (*wire.Summary, int64, erro
 	return snapshot.GetSummary(index), values[cell.SalesCents], err
 }
 
+type storeAnswer struct {
+	summary     *wire.Summary
+	salesCents  int64
+	hasConflict bool
+}
+
 // checkAnswer compares an answer with before, the history at the start of its query.
-func (w *world) checkAnswer(
-	p *process, store chain.StoreCode, summary *wire.Summary, salesCents int64, before storeHistory,
-) {
+func (w *world) checkAnswer(p *process, store chain.StoreCode, answer storeAnswer, before storeHistory) {
+	summary := answer.summary
 	head := crdt.GetHead(summary)
 	w.recordEvent("answer", p.id, store, head)
 	if head.Version < before.newest.Version && (summary != nil || before.newest.Version > w.lostVersions[store]) {
 		w.reportFailure("store %d: %s answered %+v after %+v was acked or answered", store, p.id, head, before.newest)
 	}
-	if (content{summary.GetDigest(), salesCents}) != before.sent[head] {
+	if (content{summary.GetDigest(), answer.salesCents}) != before.sent[head] {
 		w.reportFailure("store %d: %s answered %+v with cells that no gateway had", store, p.id, head)
 	}
-	_, isListed := (*p.node.GetConflicts())[store]
-	if before.fencedDays != nil && !isListed && summary.GetAdoptedConflict() == nil {
+	if before.fencedDays != nil && !answer.hasConflict && summary.GetAdoptedConflict() == nil {
 		w.reportFailure("store %d: %s lists no gap for the fenced days %v", store, p.id, before.fencedDays)
 	}
 	w.recordDecision(store, head)

@@ -59,21 +59,22 @@ func (w *world) setShard(code int, shard chain.Shard) {
 	next.Revision++
 	next.Placement.Number++
 	next.Placement.Shards[code] = shard
-	w.catalog = next
+	w.proposeCatalog(next)
 }
 
 // changePlacement cancels the move in progress, or starts a random one.
 func (w *world) changePlacement() {
 	code := w.findMovingShard()
 	if code < 0 {
-		w.startMove(w.random.IntN(len(w.catalog.Placement.Shards)), w.random.IntN(len(w.aggregators)-1))
+		code = w.random.IntN(len(w.catalog.Placement.Shards))
+		w.startMove(code, w.random.IntN(len(w.catalog.Placement.Shards[code].Replicas)))
 		return
 	}
 	w.recordEvent("move cancelled", code)
 	w.setShard(code, chain.Shard{Replicas: w.catalog.Placement.Shards[code].Replicas})
 }
 
-// startMove replaces one replica of a shard with the spare aggregator.
+// startMove replaces one replica of a shard with the first aggregator that is none.
 func (w *world) startMove(code, replicaIndex int) {
 	replicas := w.catalog.Placement.Shards[code].Replicas
 	spareIndex := slices.IndexFunc(w.aggregators, func(a *aggregator) bool { return !slices.Contains(replicas, a.id) })

@@ -25,7 +25,7 @@ func (w *world) addRestorePromises(image aggregatorImage) aggregatorImage {
 	if err != nil || db.Sync() != nil {
 		w.reportFailure("cannot restore the backup: %v", err)
 	}
-	return aggregatorImage{image.catalog, restored.CopyFiles()}
+	return aggregatorImage{catalog: image.catalog, files: restored.CopyFiles()}
 }
 
 // syncGateways acks a new version of each store, after a restart of some gateways, which raises their epochs.

@@ -55,6 +55,7 @@ type scheduler struct {
 	lossRate, delayRate float64
 	minLatency          time.Duration               // Of a message.
 	cutUntil            map[[2]string]time.Duration // By sender and receiver.
+	sendDelays          map[string]time.Duration    // By sender.
 	counts              map[string]int
 	failure             error
 }
@@ -101,7 +102,7 @@ func (s *scheduler) sendMessage(from, to string, deliver func()) {
 	if !s.isHealed && (s.now < s.cutUntil[[2]string{from, to}] || s.random.Float64() < s.lossRate) {
 		return
 	}
-	s.schedule(s.minLatency+s.drawLatency(), deliver)
+	s.schedule(s.minLatency+s.sendDelays[from]+s.drawLatency(), deliver)
 	if !s.isHealed && s.random.Float64() < s.lossRate {
 		s.schedule(s.drawDuration(3*time.Second), deliver)
 	}

@@ -47,6 +47,10 @@ type world struct {
 	reservesVersions    bool          // Each cellSource announces its releases, and sends them in parts.
 	isScripted          bool          // No random faults and no random sales.
 	exclusionFaultUntil time.Duration // The end of the last injectFaultAfterExclusion.
+
+	maxLostCount int           // Of aggregators that have lost data and are not ready again.
+	tickInterval time.Duration // The longest time between two ticks.
+	cuts         *cutWorld     // Nil unless queries and acks use cuts.
 }
 
 func (w *world) getAggregator(id string) *aggregator {
@@ -57,7 +61,19 @@ func (w *world) drawAggregator() *aggregator { return w.aggregators[w.random.Int
 
 // newWorld starts the aggregators, the gateways, the analysts and the operator.
 func newWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world {
-	w := &world{scheduler: newScheduler(random), catalog: catalog, till: till{now: startTime}, isScripted: isScripted}
+	w := newStoppedWorld(random, catalog, isScripted)
+	w.startProcesses()
+	return w
+}
+
+func newStoppedWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world {
+	return &world{
+		scheduler: newScheduler(random), catalog: catalog, till: till{now: startTime}, isScripted: isScripted,
+		maxLostCount: (len(catalog.Aggregators) - 2) / 2, tickInterval: 60 * time.Millisecond,
+	}
+}
+
+func (w *world) startProcesses() {
 	for _, node := range w.catalog.Aggregators {
 		w.aggregators = append(w.aggregators, newAggregator(w, node.ID))
 	}
@@ -68,11 +84,11 @@ func newWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world
 		w.addGateway(store, w.newEmptySource(store))
 	}
 	w.scheduleRepeatedly(80*time.Millisecond, func() bool {
-		w.startQuery(w.drawAggregator().process, chain.StoreCode(random.IntN(storeCount)), func(*wire.Summary, error) {})
+		p, store := w.drawAggregator().process, chain.StoreCode(w.random.IntN(storeCount))
+		w.startQuery(p, store, func(*wire.Summary, error) {})
 		return true
 	})
 	w.scheduleRepeatedly(time.Second, w.advanceMove)
-	return w
 }
 
 func (w *world) runUntilConverged() {

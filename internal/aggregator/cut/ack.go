@@ -1,0 +1,84 @@
+package cut
+
+import (
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// ackTimeout bounds the waits of abandoned requests. It exceeds a takeover whose barrier times out.
+const ackTimeout = 3 * time.Second
+
+// ackQueue holds the replies to gateways that wait for a cut.
+//
+// Invariant A3: a reply is sent only once a confirmed cut has its effect. By V1 and A1, each later answer has it too.
+type ackQueue struct {
+	waits []ackWait // Ascending by deadline.
+	// checkedCount counts the first waits, which the cut checkedID does not end.
+	checkedCount int
+	checkedID    ID
+}
+
+type ackWait struct {
+	isMet    func(confirmed *Cut) bool
+	deadline time.Duration
+	done     func(isVisible bool)
+}
+
+// hasState reports whether c has pushed or a successor of it. A cut from before a total loss can have a higher head.
+func (c *Cut) hasState(store chain.StoreCode, pushed *wire.Summary) bool {
+	held := c.GetStore(store).Summary
+	return !crdt.GetHead(held).Less(crdt.GetHead(pushed)) && held.GetHistoryId() == pushed.GetHistoryId()
+}
+
+// takeFinished removes the waits that confirmed or the time ends, and returns their calls.
+func (q *ackQueue) takeFinished(confirmed *Cut, now time.Duration) (calls []func()) {
+	if confirmed.ID != q.checkedID || len(q.waits) > 0 && now >= q.waits[0].deadline {
+		q.checkedID, q.checkedCount = confirmed.ID, 0
+	}
+	remaining := slices.DeleteFunc(q.waits[q.checkedCount:], func(w ackWait) bool {
+		isMet := w.isMet(confirmed)
+		if !isMet && now < w.deadline {
+			return false
+		}
+		calls = append(calls, func() { w.done(isMet) })
+		return true
+	})
+	q.checkedCount += len(remaining)
+	q.waits = q.waits[:q.checkedCount]
+	return calls
+}
+
+// WaitForState calls done, from a later Flush, with whether every later answer has pushed or a later state of store.
+// The caller has the replica's ack for it, and sends that only after true.
+func (n *Node) WaitForState(store chain.StoreCode, pushed *wire.Summary, done func(isVisible bool)) {
+	n.addAckWait(n.getStoreReplica(store), func(c *Cut) bool { return c.hasState(store, pushed) }, done)
+}
+
+// WaitForBarrier is WaitForState for all that a read barrier on the shard of store would show now, such as a saved
+// conflict. It costs the sealer a barrier.
+func (n *Node) WaitForBarrier(store chain.StoreCode, done func(isVisible bool)) {
+	r := n.getStoreReplica(store)
+	var request ID
+	if r != nil {
+		n.lastRequest.Sequence++
+		request, r.request = n.lastRequest, n.lastRequest
+	}
+	n.addAckWait(r, func(c *Cut) bool { return c.Covers(request) }, done)
+}
+
+func (n *Node) getStoreReplica(store chain.StoreCode) *shardReplica {
+	return n.shards[n.catalog.Stores[store].Shard].replica
+}
+
+// addAckWait fails the wait if r is nil, since the shard has moved away.
+func (n *Node) addAckWait(r *shardReplica, isMet func(*Cut) bool, done func(isVisible bool)) {
+	if r == nil {
+		n.calls = append(n.calls, func() { done(false) })
+	} else {
+		r.acks.waits = append(r.acks.waits, ackWait{isMet, n.GetTime() + ackTimeout, done})
+	}
+}

@@ -1,0 +1,149 @@
+package cut
+
+import (
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+const (
+	// readTimeout is when a read gives up on the shards whose floors its cuts do not cover.
+	readTimeout = time.Second
+	// noQuorumTimeout, plus a round trip, replaces readTimeout for a shard of which too few replicas have replied.
+	noQuorumTimeout = 200 * time.Millisecond
+)
+
+// Verdict is what a read may answer for one shard.
+type Verdict struct {
+	// Cut is that of the reader's data. It is nil if the whole shard is unavailable.
+	Cut *Cut
+	// unready lists the stores without a ready quorum, ascending.
+	unready []chain.StoreCode
+}
+
+// GetStore returns the state that an answer reports for a store of the shard.
+func (v Verdict) GetStore(code chain.StoreCode) StoreState {
+	if _, isUnready := slices.BinarySearch(v.unready, code); isUnready || v.Cut == nil {
+		return StoreState{Store: code, IsUnavailable: true}
+	}
+	return v.Cut.GetStore(code)
+}
+
+// round is the reads that share one probe.
+//
+// Invariant A1: a read is answered from a confirmed cut that covers the floors of a quorum, each as of a time after the
+// read began. By V1 and L1, the cut is then as new as that of each earlier answer and ack.
+//
+// Invariant A2: that quorum is of the shard's own replicas, and is ready for the store. So a store that can take no
+// write is unavailable, however new its cut is.
+type round struct {
+	// minProbeID is the first probe sent after the reads began.
+	minProbeID uint64
+	// firstReplies has each node's earliest reply, whose floor is the lowest. lastReplies serves if no cut ever covers that
+	// one, as after a restart.
+	firstReplies, lastReplies map[string]*Status
+	reads                     []read
+}
+
+type read struct {
+	shards    []chain.ShardCode
+	startedAt time.Duration
+	done      func([]Verdict)
+}
+
+func newRound(minProbeID uint64) *round {
+	return &round{minProbeID: minProbeID, firstReplies: map[string]*Status{}, lastReplies: map[string]*Status{}}
+}
+
+func (r *round) recordReply(nodeID string, probeID uint64, status *Status) {
+	if probeID >= r.minProbeID {
+		r.lastReplies[nodeID] = status
+		if r.firstReplies[nodeID] == nil {
+			r.firstReplies[nodeID] = status
+		}
+	}
+}
+
+// judgment is the state of one shard in a round.
+type judgment struct {
+	Verdict
+	// hasReadyQuorum means that a later cut can make every store available.
+	hasReadyQuorum bool
+}
+
+func (j judgment) isFinal() bool { return j.Cut != nil && len(j.unready) == 0 }
+
+func (r *round) judgeShard(view *shardView, applied *Cut) judgment {
+	var counted, covered quorum.Set
+	var unreadyHolders map[chain.StoreCode]quorum.Set
+	for index, id := range view.replicaIDs {
+		if r.lastReplies[id] == nil || !r.lastReplies[id].Shards[view.code].IsCounted {
+			continue
+		}
+		first, last := r.firstReplies[id].Shards[view.code], r.lastReplies[id].Shards[view.code]
+		counted |= 1 << index
+		if applied.Covers(last.Floor.ID) || first.IsCounted && applied.Covers(first.Floor.ID) {
+			covered |= 1 << index
+		}
+		for _, code := range last.Unready {
+			if unreadyHolders == nil {
+				unreadyHolders = map[chain.StoreCode]quorum.Set{}
+			}
+			unreadyHolders[code] |= 1 << index
+		}
+	}
+	var j judgment
+	for code, holders := range unreadyHolders {
+		if !view.isQuorum(counted &^ holders) {
+			j.unready = append(j.unready, code)
+		}
+	}
+	slices.Sort(j.unready)
+	j.hasReadyQuorum = view.isQuorum(counted) && len(j.unready) == 0
+	if view.isQuorum(covered) {
+		j.Cut = applied
+	}
+	return j
+}
+
+// StartRead calls done, from a later Flush, with a Verdict for each of shards. The reader's data is that of their cuts
+// during the call. The caller confirms its catalog separately.
+func (n *Node) StartRead(shards []chain.ShardCode, done func([]Verdict)) {
+	if minProbeID := n.lastProbe.Sequence + 1; len(n.rounds) == 0 || n.rounds[len(n.rounds)-1].minProbeID < minProbeID {
+		n.rounds = append(n.rounds, newRound(minProbeID))
+	}
+	r := n.rounds[len(n.rounds)-1]
+	r.reads = append(r.reads, read{shards, n.GetTime(), done})
+}
+
+// finishReads queues the calls of the reads of r that can end, and reports whether none is left.
+func (n *Node) finishReads(r *round, now time.Duration) bool {
+	judgments := map[chain.ShardCode]judgment{}
+	getJudgment := func(code chain.ShardCode) judgment {
+		j, isKnown := judgments[code]
+		if sh := n.shards[code]; !isKnown && sh.hasStores {
+			j = r.judgeShard(&sh.shardView, sh.frames.applied)
+			judgments[code] = j
+		}
+		return j
+	}
+	quorumTimeout := noQuorumTimeout + n.GetRoundTrip()
+	r.reads = slices.DeleteFunc(r.reads, func(pending read) bool {
+		age := now - pending.startedAt
+		for _, code := range pending.shards {
+			j := getJudgment(code)
+			if n.shards[code].hasStores && !j.isFinal() && age < readTimeout && (j.hasReadyQuorum || age < quorumTimeout) {
+				return false
+			}
+		}
+		verdicts := make([]Verdict, len(pending.shards))
+		for index, code := range pending.shards {
+			verdicts[index] = getJudgment(code).Verdict
+		}
+		n.calls = append(n.calls, func() { pending.done(verdicts) })
+		return true
+	})
+	return len(r.reads) == 0
+}

@@ -1,0 +1,291 @@
+package cut
+
+import (
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// retryDelay follows a failed barrier or publication, so that other replicas take over.
+const retryDelay = 500 * time.Millisecond
+
+// shardReplica connects the parts that a node runs for a shard of which it is a replica. None of them depends on the
+// node's reader, so a slow reader delays no ack.
+type shardReplica struct {
+	node      *Node
+	view      *shardView
+	selfIndex int
+
+	state ShardState
+	// committed caches Replica.ListStoreStates. It is nil after a change.
+	committed []StoreState
+	confirmed *Cut
+	// areStatesTracked means that neither committed nor confirmed has changed since takeover.trackStates.
+	areStatesTracked bool
+
+	floor     floor
+	sealer    *sealer
+	takeover  takeover
+	publisher *publisher // Nil without an offer.
+	owner     owner
+	acks      ackQueue
+	request   ID
+	retryAt   time.Duration
+	// offers is indexed like shardView.statuses.
+	offers []seenOffer
+}
+
+type seenOffer struct {
+	id     ID
+	seenAt time.Duration
+}
+
+func (r *shardReplica) getCommitted() []StoreState {
+	if r.committed == nil {
+		r.committed = r.node.Replica.ListStoreStates(r.view.code)
+	}
+	return r.committed
+}
+
+// readState starts a new marker and a new sealer with each incarnation of the replica: at a start (L1), under a new
+// placement (L2), and after damage, which lowers its committed states.
+func (r *shardReplica) readState() {
+	state := r.node.Replica.GetShardState(r.view.code)
+	if state != r.state {
+		r.committed, r.areStatesTracked = nil, false
+	}
+	if r.sealer == nil || state.Incarnation != r.state.Incarnation {
+		r.floor.reset(r.node.GetRandom())
+		r.sealer, r.publisher, r.takeover = newSealer(r.view.code, r.node.GetRandom()), nil, takeover{}
+	}
+	r.state = state
+}
+
+func (r *shardReplica) buildStatus() ShardStatus {
+	status := ShardStatus{
+		Floor: r.floor.stamp, Sealer: r.sealer.stamp.ID.Incarnation, Request: r.request, IsCounted: r.state.IsCounted,
+		HasBase: r.owner.isPublished(r.confirmed.ID),
+	}
+	if r.confirmed != noCut {
+		status.Confirmed = r.confirmed
+	}
+	if r.publisher != nil {
+		status.Offer = r.publisher.cut
+	}
+	if r.state.IsCounted && r.state.HasUnreadyStores {
+		for _, state := range r.getCommitted() {
+			if state.IsUnavailable {
+				status.Unready = append(status.Unready, state.Store)
+			}
+		}
+	}
+	return status
+}
+
+// advance takes every step that the replica's state and the statuses allow.
+func (r *shardReplica) advance(now time.Duration) {
+	r.readState()
+	r.followReplicas(now)
+	r.advanceOffer(now)
+	r.view.recordStatus(r.selfIndex, r.buildStatus())
+	r.adoptConfirmedCuts(now)
+	r.node.calls = append(r.node.calls, r.acks.takeFinished(r.confirmed, now)...)
+	r.advanceSealer(now)
+	r.publishNextCut()
+	r.owner.expireCuts(now, r.node.Host.ReleaseCut)
+	r.view.recordStatus(r.selfIndex, r.buildStatus())
+}
+
+// followReplicas takes the floors and the cuts of the other replicas. So a cut is confirmed even if its sealer dies
+// after it has reached one of them.
+func (r *shardReplica) followReplicas(now time.Duration) {
+	for index, status := range r.view.statuses {
+		if index == r.selfIndex || status.Floor == nil {
+			continue
+		}
+		r.floor.raise(status.Floor)
+		if id := getID(status.Offer); id != r.offers[index].id {
+			r.offers[index] = seenOffer{id, now}
+		}
+		for _, c := range [...]*Cut{status.Confirmed, status.Offer} {
+			if c != nil && !r.confirmed.Covers(c.ID) {
+				r.owner.retainCut(c, now)
+			}
+		}
+	}
+}
+
+func (r *shardReplica) adoptConfirmedCuts(now time.Duration) {
+	if r.confirmed != noCut {
+		r.owner.retainCut(r.confirmed, now)
+	}
+	for _, c := range r.owner.cuts {
+		if r.view.isSuccessor(c.Cut, r.confirmed) && r.view.isConfirmed(c.ID) {
+			r.confirmed, r.areStatesTracked, r.takeover.uncovered, c.usedAt = c.Cut, false, timer{}, now
+		}
+	}
+	if p := r.publisher; p != nil && (p.cut == r.confirmed || !p.cut.Covers(r.confirmed.ID)) {
+		r.publisher = nil
+	}
+}
+
+// publishNextCut has at most one publication in progress, since the storage only moves forward.
+func (r *shardReplica) publishNextCut() {
+	if !r.owner.hasPublication(publicationPending) || r.owner.hasPublication(publicationStarted) {
+		return
+	}
+	c := r.owner.findPublishable(r.getCommitted())
+	if c == nil {
+		return
+	}
+	c.publication = publicationStarted
+	r.node.Host.PublishCut(c.Cut, func(isExact bool) {
+		c.publication = publicationFailed
+		if isExact && r.node.shards[r.view.code].replica != r {
+			r.node.Host.ReleaseCut(c.Cut)
+		} else if isExact {
+			c.publication = publicationDone
+		}
+	})
+}
+
+func (r *shardReplica) hasFreshOffer(index int, now time.Duration) bool {
+	return r.offers[index].id != ID{} && !r.confirmed.Covers(r.offers[index].id) &&
+		now < r.offers[index].seenAt+offerTimeout+2*r.node.GetRoundTrip()
+}
+
+// getRank orders the replicas for a takeover. One without the confirmed cut would send every reader a full frame.
+func (r *shardReplica) getRank(index int) int {
+	status, penalty := r.view.statuses[index], 0
+	switch {
+	case status.Sealer == r.confirmed.ID.Incarnation:
+		return -1
+	case !status.IsCounted || len(status.Unready) > 0:
+		penalty = 2
+	case !status.HasBase:
+		penalty = 1
+	}
+	return penalty*len(r.view.statuses) + index
+}
+
+func (r *shardReplica) describeRivals(now time.Duration) (description rivals) {
+	for index, id := range r.view.replicaIDs {
+		if index == r.selfIndex || r.view.statuses[index].Floor == nil || !r.node.isResponsive(id) {
+			continue
+		}
+		rank, isOffering := r.getRank(index), r.hasFreshOffer(index, now)
+		if rank < r.getRank(r.selfIndex) {
+			description.precedingCount++
+		}
+		if rank < 0 {
+			description.hasIncumbent, description.isIncumbentOffering = true, isOffering
+		} else if isOffering {
+			description.isOtherOffering = true
+		}
+	}
+	return description
+}
+
+func (r *shardReplica) advanceSealer(now time.Duration) {
+	if !r.view.hasStores {
+		return
+	}
+	if !r.areStatesTracked {
+		r.takeover.trackStates(r.confirmed, r.getCommitted(), now)
+		r.areStatesTracked = true
+	}
+	awaitedIDs := r.view.listAwaitedIDs()
+	r.takeover.uncovered.update(!r.confirmed.coversAll(awaitedIDs), now)
+	if r.publisher != nil || !r.state.IsCounted || now < r.retryAt ||
+		!r.takeover.isDue(r.describeRivals(now), r.node.GetRoundTrip(), now) {
+		return
+	}
+	awaitedIDs = append(awaitedIDs, r.confirmed.ID)
+	if r.sealer.needsBarrier(awaitedIDs) {
+		r.startBarrier(awaitedIDs)
+	}
+	if !r.sealer.canSeal(awaitedIDs) {
+		return
+	}
+	states := r.sealer.listSealedStates(r.getCommitted())
+	if r.takeover.uncovered.isRunning || !r.confirmed.includesStates(states) {
+		r.publisher = &publisher{cut: r.sealer.sealCut(states)}
+		r.owner.retainCut(r.publisher.cut, now)
+		r.takeover.recordCut(now)
+	}
+}
+
+// startBarrier also covers the other offers, so that the next cut can follow each of them in a floor, and what the
+// confirmed cut covers, for the rounds that have an older floor.
+func (r *shardReplica) startBarrier(ids []ID) {
+	for _, offer := range r.offers {
+		ids = append(ids, offer.id)
+	}
+	ids = slices.Concat(ids, r.confirmed.Covered)
+	n, s, placementNumber := r.node, r.sealer, r.node.catalog.Placement.Number
+	s.isInBarrier = true
+	n.Replica.StartBarrier(placementNumber, []chain.ShardCode{r.view.code}, func(unavailable []chain.StoreCode, err error) {
+		if err != nil {
+			s.isInBarrier, r.retryAt = false, n.GetTime()+TickInterval
+		} else {
+			s.finishBarrier(ids, n.Replica.ListStoreStates(r.view.code), unavailable)
+		}
+	})
+}
+
+// isOfferBlocked reports whether only a cut after another barrier can be confirmed, or a rival goes first.
+func (r *shardReplica) isOfferBlocked(now time.Duration) bool {
+	p := r.publisher
+	for index, status := range r.view.statuses {
+		if r.hasFreshOffer(index, now) && p.yieldsTo(status.Offer) {
+			return true
+		}
+	}
+	refusers := r.view.selectReplicas(func(i int) bool { return r.view.statuses[i].Floor != nil }) &^
+		r.view.selectCovered(&p.cut.Stamp)
+	return !p.cut.Covers(r.floor.stamp.ID) || !r.view.isQuorum(^refusers) ||
+		refusers != 0 && p.raised.hasLasted(takeoverTimeout+r.node.GetRoundTrip(), now)
+}
+
+func (r *shardReplica) advanceOffer(now time.Duration) {
+	p := r.publisher
+	if p == nil {
+		return
+	}
+	r.owner.retainCut(p.cut, now)
+	switch publication := r.owner.findCut(p.cut.ID).publication; {
+	case publication == publicationFailed:
+		r.publisher, r.retryAt = nil, now+retryDelay
+	case r.isOfferBlocked(now):
+		r.publisher = nil
+	case publication != publicationDone || p.raised.isRunning:
+	case !p.hasSentFrame || p.base != r.confirmed.ID:
+		p.recordFrame(r.confirmed.ID)
+		r.node.Host.SendFrame(r.node.readerIDs, r.getPublishedID(r.confirmed.ID), p.cut)
+	case p.isStaged(r.node.listResponsiveReaders(), now):
+		r.floor.raise(&p.cut.Stamp)
+		p.raised.update(true, now)
+	}
+}
+
+// getPublishedID returns id if a frame can start there, and otherwise the base of a full frame.
+func (r *shardReplica) getPublishedID(id ID) ID {
+	if r.owner.isPublished(id) {
+		return id
+	}
+	return ID{}
+}
+
+func (r *shardReplica) serveFetch(readerID string, fetch Fetch) {
+	base := r.getPublishedID(fetch.Base)
+	if r.owner.isPublished(fetch.Target) && (base == fetch.Base || fetch.AllowsFull) {
+		r.node.Host.SendFrame([]string{readerID}, base, r.owner.findCut(fetch.Target).Cut)
+	}
+}
+
+// stop follows a move of the shard to other nodes.
+func (r *shardReplica) stop(now time.Duration) {
+	r.owner.expireCuts(now+retentionTime, r.node.Host.ReleaseCut)
+	r.node.calls = append(r.node.calls, r.acks.takeFinished(r.confirmed, now+ackTimeout)...)
+}

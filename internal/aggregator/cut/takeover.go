@@ -1,0 +1,78 @@
+package cut
+
+import "time"
+
+const (
+	// cutInterval separates the cuts of a busy shard. An idle one seals up to maxBurstCount without a wait.
+	cutInterval   = 250 * time.Millisecond
+	maxBurstCount = 4
+	// takeoverTimeout, plus a round trip, is how long a replica leaves a cut to each one that ranks before it.
+	takeoverTimeout = 60 * time.Millisecond
+	// offerTimeout, plus two round trips, is how long another replica's offer keeps this one from sealing.
+	offerTimeout = 250 * time.Millisecond
+	// starvationTimeout is when a replica stops deferring to the offers of a sealer that keeps omitting its states.
+	starvationTimeout = time.Second
+)
+
+// timer measures how long a condition has held.
+type timer struct {
+	startedAt time.Duration
+	isRunning bool
+}
+
+func (t *timer) update(isRunning bool, now time.Duration) {
+	if isRunning != t.isRunning {
+		*t = timer{now, isRunning}
+	}
+}
+
+func (t timer) hasLasted(duration, now time.Duration) bool {
+	return t.isRunning && now >= t.startedAt+duration
+}
+
+// takeover decides when a replica seals. Any number of sealers is safe, so it affects only latency.
+//
+// It watches the confirmed cuts, and not only whether their sealer responds: one with a full or slow disk responds, and
+// would keep every ack of the shard waiting.
+type takeover struct {
+	// uncovered runs while the confirmed cut does not cover an awaited id, and omitted while it lacks omittedStates.
+	uncovered, omitted timer
+	omittedStates      []StoreState
+	nextCutAt          time.Duration
+}
+
+// rivals describes the other responsive replicas.
+type rivals struct {
+	// precedingCount counts those that rank before this replica. The sealer of the confirmed cut, the incumbent, is first.
+	precedingCount int
+	hasIncumbent   bool
+	// Each of these means an offer that is younger than offerTimeout.
+	isIncumbentOffering, isOtherOffering bool
+}
+
+// trackStates keeps the time of the oldest committed states that confirmed lacks.
+func (t *takeover) trackStates(confirmed *Cut, committed []StoreState, now time.Duration) {
+	if t.omitted.isRunning && !confirmed.includesStates(t.omittedStates) {
+		return
+	}
+	t.omitted, t.omittedStates = timer{now, !confirmed.includesStates(committed)}, committed
+}
+
+// isDue reports whether this replica should seal.
+func (t *takeover) isDue(r rivals, roundTrip, now time.Duration) bool {
+	if r.isOtherOffering || r.isIncumbentOffering && !t.omitted.hasLasted(starvationTimeout+4*roundTrip, now) {
+		return false
+	}
+	timeout := time.Duration(r.precedingCount) * (takeoverTimeout + roundTrip)
+	if t.uncovered.hasLasted(timeout, now) {
+		return true // Reads may be waiting, so cutInterval does not apply.
+	}
+	if r.hasIncumbent {
+		timeout += cutInterval
+	}
+	return t.omitted.hasLasted(timeout, now) && now >= t.nextCutAt
+}
+
+func (t *takeover) recordCut(now time.Duration) {
+	t.nextCutAt = min(max(t.nextCutAt, now-(maxBurstCount-1)*cutInterval), now) + cutInterval
+}

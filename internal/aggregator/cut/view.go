@@ -1,0 +1,118 @@
+package cut
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// maxTallyCount bounds the cuts whose confirmation a node remembers. The statuses repeat the latest one.
+const maxTallyCount = 128
+
+// shardView is what a node knows of one shard's replicas under its placement.
+//
+// Invariant V1: a cut is confirmed only after a quorum of counted replicas, all under one placement, has had it as its
+// floor. That quorum shares a replica with each later one, or L2 applies.
+type shardView struct {
+	code       chain.ShardCode
+	hasStores  bool
+	replicaIDs []string
+	quorums    quorum.Table
+	// statuses is indexed like replicaIDs. Floor is nil for a replica that has not reported.
+	statuses []ShardStatus
+	tallies  []tally
+}
+
+type tally struct {
+	id          ID
+	holders     quorum.Set
+	isConfirmed bool
+}
+
+// setPlacement discards the statuses and the incomplete tallies.
+func (v *shardView) setPlacement(placed chain.Shard) {
+	v.replicaIDs = placed.ListMembers()
+	v.statuses = make([]ShardStatus, len(v.replicaIDs))
+	v.quorums.Current = v.selectReplicas(func(i int) bool { return slices.Contains(placed.Replicas, v.replicaIDs[i]) })
+	finalIDs := placed.GetFinalReplicas()
+	v.quorums.Next = v.selectReplicas(func(i int) bool { return slices.Contains(finalIDs, v.replicaIDs[i]) })
+	v.tallies = slices.DeleteFunc(v.tallies, func(t tally) bool { return !t.isConfirmed })
+}
+
+func (v *shardView) selectReplicas(predicate func(index int) bool) (set quorum.Set) {
+	for index := range v.replicaIDs {
+		if predicate(index) {
+			set |= 1 << index
+		}
+	}
+	return set
+}
+
+func (v *shardView) isQuorum(set quorum.Set) bool { return v.quorums.IsQuorum(set) }
+
+// selectCovered returns the replicas whose last known floor stamp covers.
+func (v *shardView) selectCovered(stamp *Stamp) quorum.Set {
+	return v.selectReplicas(func(i int) bool { return v.statuses[i].Floor != nil && stamp.Covers(v.statuses[i].Floor.ID) })
+}
+
+// recordStatus takes a status that the replica at index has sent under this placement.
+func (v *shardView) recordStatus(index int, status ShardStatus) {
+	v.statuses[index] = status
+	v.recordConfirmation(getID(status.Confirmed))
+	if status.IsCounted && status.Floor.isCut() {
+		t := v.getTally(status.Floor.ID)
+		t.holders |= 1 << index
+		t.isConfirmed = t.isConfirmed || v.isQuorum(t.holders)
+	}
+}
+
+// recordConfirmation takes another node's result of V1.
+func (v *shardView) recordConfirmation(id ID) {
+	if id != (ID{}) {
+		v.getTally(id).isConfirmed = true
+	}
+}
+
+func (v *shardView) findTally(id ID) *tally {
+	for index := len(v.tallies) - 1; index >= 0; index-- {
+		if v.tallies[index].id == id {
+			return &v.tallies[index]
+		}
+	}
+	return nil
+}
+
+func (v *shardView) getTally(id ID) *tally {
+	if t := v.findTally(id); t != nil {
+		return t
+	}
+	v.tallies = append(v.tallies[max(0, len(v.tallies)-maxTallyCount+1):], tally{id: id})
+	return &v.tallies[len(v.tallies)-1]
+}
+
+func (v *shardView) isConfirmed(id ID) bool {
+	t := v.findTally(id)
+	return t != nil && t.isConfirmed
+}
+
+// isSuccessor reports whether a node should leave current for the confirmed cut next. After many sealers, next may no
+// longer list current, and the floors decide.
+func (v *shardView) isSuccessor(next, current *Cut) bool {
+	return !current.Covers(next.ID) && (next.Covers(current.ID) ||
+		v.isQuorum(v.selectCovered(&next.Stamp)) && !v.isQuorum(v.selectCovered(&current.Stamp)))
+}
+
+// listAwaitedIDs returns the ids that a read or an ack can be waiting for a cut to cover.
+func (v *shardView) listAwaitedIDs() (ids []ID) {
+	for _, status := range v.statuses {
+		if status.Floor != nil {
+			ids = append(ids, status.Floor.ID, status.Request, getID(status.Confirmed))
+		}
+	}
+	return ids
+}
+
+func (s *Stamp) coversAll(ids []ID) bool {
+	return !slices.ContainsFunc(ids, func(id ID) bool { return !s.Covers(id) })
+}

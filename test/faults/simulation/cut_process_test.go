@@ -1,0 +1,148 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/cut"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// storeTotals stands for the data that a reader derives from a store.
+type storeTotals struct{ version, salesCents int64 }
+
+// shardTotals is indexed by chain.StoreCode. A frame has the differences, as for real sums, so one that is applied to
+// another base than its own gives wrong totals.
+type shardTotals [storeCount]storeTotals
+
+func (t shardTotals) add(other shardTotals, sign int64) shardTotals {
+	for store := range t {
+		t[store].version += sign * other[store].version
+		t[store].salesCents += sign * other[store].salesCents
+	}
+	return t
+}
+
+// cutProcess implements cut.Host on the real storage of a process.
+type cutProcess struct {
+	process *process
+	node    *cut.Node
+	// published has what the storage showed for each retained cut.
+	published map[cut.ID]shardTotals
+	// totals is the reader's data.
+	totals map[chain.ShardCode]shardTotals
+	// heardAt has, by sender, the latest time at which a received message was sent.
+	heardAt map[string]time.Duration
+}
+
+func newCutProcess(p *process) *cutProcess {
+	const maxStagedFrameCount = 16
+	w := p.world
+	c := &cutProcess{
+		process: p, published: map[cut.ID]shardTotals{}, totals: map[chain.ShardCode]shardTotals{},
+		heardAt: map[string]time.Duration{},
+	}
+	c.node = cut.NewNode(cut.Config{
+		ID: p.id, Host: c, Replica: p.node, MaxStagedBytes: maxStagedFrameCount, GetTime: p.node.GetTime,
+		GetRoundTrip: func() time.Duration { return 2*w.minLatency + 3*time.Millisecond }, GetRandom: w.random.Uint64,
+	}, p.catalog, p.catalog.Placement.Number, w.cuts.values[p.catalog].nodeIDs)
+	return c
+}
+
+func (c *cutProcess) sendToNode(nodeID string, handle func(*cutProcess)) {
+	w := c.process.world
+	w.sendMessage(c.process.id, nodeID, func() {
+		target := w.getAggregator(nodeID).process
+		target.runStep(func() { handle(target.cuts) })
+	})
+}
+
+func (c *cutProcess) SendMessage(nodeID string, message *cut.Message) {
+	senderID, sentAt := c.process.id, c.process.world.now
+	c.sendToNode(nodeID, func(target *cutProcess) {
+		target.heardAt[senderID] = max(target.heardAt[senderID], sentAt)
+		target.node.HandleMessage(senderID, message)
+	})
+}
+
+func (c *cutProcess) PublishCut(sealed *cut.Cut, done func(isExact bool)) {
+	p := c.process
+	p.scheduleStep(func() {
+		var heads []crdt.StoreHead
+		for _, state := range sealed.Stores {
+			if state.Summary != nil {
+				heads = append(heads, crdt.StoreHead{Store: state.Store, Head: crdt.GetHead(state.Summary)})
+			}
+		}
+		p.db.Publish(heads)
+		var totals shardTotals
+		for _, target := range heads {
+			summary, salesCents, err := p.readVisible(target.Store)
+			expected := sealed.GetStore(target.Store).Summary
+			if err != nil || crdt.GetHead(summary) != target.Head || summary.Digest != expected.Digest {
+				p.world.recordEvent("cut not published", p.id, sealed.Shard, sealed.ID)
+				done(false)
+				return
+			}
+			totals[target.Store] = storeTotals{int64(summary.Version), salesCents}
+		}
+		c.published[sealed.ID] = totals
+		done(true)
+	})
+}
+
+func (c *cutProcess) ReleaseCut(sealed *cut.Cut) { delete(c.published, sealed.ID) }
+
+// SendFrame takes cutWorld.frameTime for the computation, and up to as long again at each reader.
+func (c *cutProcess) SendFrame(readerIDs []string, base cut.ID, sealed *cut.Cut) {
+	p, w := c.process, c.process.world
+	before, hasBase := c.published[base]
+	after, hasCut := c.published[sealed.ID]
+	if !hasCut || !hasBase && base != (cut.ID{}) {
+		w.reportFailure("%s has not published both %v and %v", p.id, base, sealed.ID)
+	}
+	w.recordFrame(p, len(readerIDs) == 1, base, sealed)
+	frame := &cut.Frame{Base: base, Cut: sealed, Payload: after.add(before, -1), Size: 1}
+	p.scheduleDelayedStep(w.cuts.frameTime+p.frameDelay, func() {
+		for _, id := range readerIDs {
+			c.sendToNode(id, func(target *cutProcess) {
+				delay := w.drawDuration(w.cuts.frameTime+1) + target.process.frameDelay
+				target.process.scheduleDelayedStep(delay, func() { target.node.HandleFrame(frame) })
+			})
+		}
+	})
+}
+
+func (c *cutProcess) ApplyFrame(frame *cut.Frame) {
+	if frame.Base == (cut.ID{}) {
+		if _, hasData := c.totals[frame.Cut.Shard]; hasData {
+			c.process.world.recordEvent("reader reloaded", c.process.id, frame.Cut.Shard)
+		}
+		delete(c.totals, frame.Cut.Shard)
+	}
+	c.totals[frame.Cut.Shard] = c.totals[frame.Cut.Shard].add(frame.Payload.(shardTotals), 1)
+	c.process.world.injectFaultAfterFrame(c.process, frame.Cut.Shard)
+}
+
+// waitForCut calls send with the replica's reply once the gateway may have it. Without cuts, that is at once.
+func (c *cutProcess) waitForCut(
+	store chain.StoreCode, pushed *wire.Summary, reply *wire.AggregatorMessage, send func(*wire.AggregatorMessage),
+) {
+	finishWait := func(isVisible bool) {
+		if !isVisible {
+			refusal := &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{Reason: wire.Refusal_UNAVAILABLE}}
+			reply = &wire.AggregatorMessage{RequestId: reply.RequestId, Body: refusal}
+		}
+		send(reply)
+	}
+	_, isAck := reply.Body.(*wire.AggregatorMessage_Ack)
+	switch {
+	case c != nil && isAck:
+		c.node.WaitForState(store, pushed, finishWait)
+	case c != nil && reply.GetConflictSaved():
+		c.node.WaitForBarrier(store, finishWait)
+	default:
+		send(reply)
+	}
+}
