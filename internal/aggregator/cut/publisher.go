@@ -43,7 +43,11 @@ func (p *publisher) isStaged(responsiveIDs []string, now time.Duration) bool {
 
 // yieldsTo reports whether the cut must be withdrawn for a concurrent offer. If both were raised, they could split the
 // floors, and no read would end before a third cut.
-func (p *publisher) yieldsTo(rival *Cut) bool {
+//
+// The sealer of the confirmed cut yields. It was late, so the replicas may have published the rival first, and could no
+// longer serve its cut.
+func (p *publisher) yieldsTo(rival *Cut, confirmed ID) bool {
+	own, other := p.cut.ID.Incarnation, rival.ID.Incarnation
 	return !p.raised.isRunning && !p.cut.Covers(rival.ID) && !rival.Covers(p.cut.ID) &&
-		rival.ID.Incarnation < p.cut.ID.Incarnation
+		(own == confirmed.Incarnation || other != confirmed.Incarnation && other < own)
 }

@@ -39,10 +39,9 @@ func (s *sealer) needsBarrier(ids []ID) bool {
 	return !s.isInBarrier && (!s.isComplete || !s.stamp.coversAll(ids))
 }
 
-// finishBarrier takes the ids that were known at the barrier's start, the most needed first, and the stores at its end.
+// recordBarrier takes the ids that were known at the barrier's start, the most needed first, and the stores at its end.
 // A barrier that has covered no store is ignored: its cut would answer nothing, and empty every reader.
-func (s *sealer) finishBarrier(ids []ID, stores []StoreState, unavailable []chain.StoreCode) {
-	s.isInBarrier = false
+func (s *sealer) recordBarrier(ids []ID, stores []StoreState, unavailable []chain.StoreCode) {
 	if len(unavailable) >= len(stores) {
 		return
 	}

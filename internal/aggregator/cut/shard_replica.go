@@ -7,7 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// retryDelay follows a failed barrier or publication, so that other replicas take over.
+// retryDelay follows a failed publication, so that other replicas take over.
 const retryDelay = 500 * time.Millisecond
 
 // shardReplica connects the parts that a node runs for a shard of which it is a replica. None of them depends on the
@@ -62,7 +62,8 @@ func (r *shardReplica) readState() {
 	r.state = state
 }
 
-func (r *shardReplica) buildStatus() ShardStatus {
+// recordOwnStatus lets the rules treat this replica like the others.
+func (r *shardReplica) recordOwnStatus() {
 	status := ShardStatus{
 		Floor: r.floor.stamp, Sealer: r.sealer.stamp.ID.Incarnation, Request: r.request, IsCounted: r.state.IsCounted,
 		HasBase: r.owner.isPublished(r.confirmed.ID),
@@ -80,7 +81,7 @@ func (r *shardReplica) buildStatus() ShardStatus {
 			}
 		}
 	}
-	return status
+	r.view.recordStatus(r.selfIndex, status)
 }
 
 // advance takes every step that the replica's state and the statuses allow.
@@ -88,13 +89,14 @@ func (r *shardReplica) advance(now time.Duration) {
 	r.readState()
 	r.followReplicas(now)
 	r.advanceOffer(now)
-	r.view.recordStatus(r.selfIndex, r.buildStatus())
+	r.recordOwnStatus()
 	r.adoptConfirmedCuts(now)
+	r.recordOwnStatus()
 	r.node.calls = append(r.node.calls, r.acks.takeFinished(r.confirmed, now)...)
 	r.advanceSealer(now)
 	r.publishNextCut()
 	r.owner.expireCuts(now, r.node.Host.ReleaseCut)
-	r.view.recordStatus(r.selfIndex, r.buildStatus())
+	r.recordOwnStatus()
 }
 
 // followReplicas takes the floors and the cuts of the other replicas. So a cut is confirmed even if its sealer dies
@@ -150,12 +152,14 @@ func (r *shardReplica) publishNextCut() {
 	})
 }
 
+// hasFreshOffer reports whether another replica is likely to have the next cut confirmed soon.
 func (r *shardReplica) hasFreshOffer(index int, now time.Duration) bool {
-	return r.offers[index].id != ID{} && !r.confirmed.Covers(r.offers[index].id) &&
+	offer := r.view.statuses[index].Offer
+	return index != r.selfIndex && offer != nil && offer.ID != r.confirmed.ID && offer.Covers(r.confirmed.ID) &&
 		now < r.offers[index].seenAt+offerTimeout+2*r.node.GetRoundTrip()
 }
 
-// getRank orders the replicas for a takeover. One without the confirmed cut would send every reader a full frame.
+// getRank orders the replicas for a takeover.
 func (r *shardReplica) getRank(index int) int {
 	status, penalty := r.view.statuses[index], 0
 	switch {
@@ -170,6 +174,7 @@ func (r *shardReplica) getRank(index int) int {
 }
 
 func (r *shardReplica) describeRivals(now time.Duration) (description rivals) {
+	hasBase := r.view.statuses[r.selfIndex].HasBase
 	for index, id := range r.view.replicaIDs {
 		if index == r.selfIndex || r.view.statuses[index].Floor == nil || !r.node.isResponsive(id) {
 			continue
@@ -178,6 +183,7 @@ func (r *shardReplica) describeRivals(now time.Duration) (description rivals) {
 		if rank < r.getRank(r.selfIndex) {
 			description.precedingCount++
 		}
+		description.lacksBase = description.lacksBase || r.view.statuses[index].HasBase && !hasBase
 		if rank < 0 {
 			description.hasIncumbent, description.isIncumbentOffering = true, isOffering
 		} else if isOffering {
@@ -201,15 +207,15 @@ func (r *shardReplica) advanceSealer(now time.Duration) {
 		!r.takeover.isDue(r.describeRivals(now), r.node.GetRoundTrip(), now) {
 		return
 	}
-	awaitedIDs = append(awaitedIDs, r.confirmed.ID)
 	if r.sealer.needsBarrier(awaitedIDs) {
 		r.startBarrier(awaitedIDs)
 	}
-	if !r.sealer.canSeal(awaitedIDs) {
+	if !r.sealer.canSeal(r.view.listRequiredIDs()) {
 		return
 	}
 	states := r.sealer.listSealedStates(r.getCommitted())
-	if r.takeover.uncovered.isRunning || !r.confirmed.includesStates(states) {
+	isNewlyCovered := func(id ID) bool { return r.sealer.stamp.Covers(id) && !r.confirmed.Covers(id) }
+	if slices.ContainsFunc(awaitedIDs, isNewlyCovered) || !r.confirmed.includesStates(states) {
 		r.publisher = &publisher{cut: r.sealer.sealCut(states)}
 		r.owner.retainCut(r.publisher.cut, now)
 		r.takeover.recordCut(now)
@@ -218,18 +224,18 @@ func (r *shardReplica) advanceSealer(now time.Duration) {
 
 // startBarrier also covers the other offers, so that the next cut can follow each of them in a floor, and what the
 // confirmed cut covers, for the rounds that have an older floor.
-func (r *shardReplica) startBarrier(ids []ID) {
+func (r *shardReplica) startBarrier(awaitedIDs []ID) {
+	knownIDs := slices.Clone(awaitedIDs)
 	for _, offer := range r.offers {
-		ids = append(ids, offer.id)
+		knownIDs = append(knownIDs, offer.id)
 	}
-	ids = slices.Concat(ids, r.confirmed.Covered)
-	n, s, placementNumber := r.node, r.sealer, r.node.catalog.Placement.Number
+	knownIDs = append(knownIDs, r.confirmed.Covered...)
+	n, s, shards := r.node, r.sealer, []chain.ShardCode{r.view.code}
 	s.isInBarrier = true
-	n.Replica.StartBarrier(placementNumber, []chain.ShardCode{r.view.code}, func(unavailable []chain.StoreCode, err error) {
-		if err != nil {
-			s.isInBarrier, r.retryAt = false, n.GetTime()+TickInterval
-		} else {
-			s.finishBarrier(ids, n.Replica.ListStoreStates(r.view.code), unavailable)
+	n.Replica.StartBarrier(n.catalog.Placement.Number, shards, func(unavailable []chain.StoreCode, err error) {
+		s.isInBarrier = false
+		if err == nil { // An error comes with a new placement, and so with a new sealer.
+			s.recordBarrier(knownIDs, n.Replica.ListStoreStates(r.view.code), unavailable)
 		}
 	})
 }
@@ -238,7 +244,7 @@ func (r *shardReplica) startBarrier(ids []ID) {
 func (r *shardReplica) isOfferBlocked(now time.Duration) bool {
 	p := r.publisher
 	for index, status := range r.view.statuses {
-		if r.hasFreshOffer(index, now) && p.yieldsTo(status.Offer) {
+		if r.hasFreshOffer(index, now) && p.yieldsTo(status.Offer, r.confirmed.ID) {
 			return true
 		}
 	}

@@ -46,6 +46,8 @@ type rivals struct {
 	// precedingCount counts those that rank before this replica. The sealer of the confirmed cut, the incumbent, is first.
 	precedingCount int
 	hasIncumbent   bool
+	// lacksBase means that one of them has published the confirmed cut, and this replica has not.
+	lacksBase bool
 	// Each of these means an offer that is younger than offerTimeout.
 	isIncumbentOffering, isOtherOffering bool
 }
@@ -64,6 +66,9 @@ func (t *takeover) isDue(r rivals, roundTrip, now time.Duration) bool {
 		return false
 	}
 	timeout := time.Duration(r.precedingCount) * (takeoverTimeout + roundTrip)
+	if r.lacksBase {
+		timeout += starvationTimeout // Its cut would make every reader load a full frame.
+	}
 	if t.uncovered.hasLasted(timeout, now) {
 		return true // Reads may be waiting, so cutInterval does not apply.
 	}

@@ -103,12 +103,21 @@ func (v *shardView) isSuccessor(next, current *Cut) bool {
 		v.isQuorum(v.selectCovered(&next.Stamp)) && !v.isQuorum(v.selectCovered(&current.Stamp)))
 }
 
-// listAwaitedIDs returns the ids that a read or an ack can be waiting for a cut to cover.
-func (v *shardView) listAwaitedIDs() (ids []ID) {
+// listRequiredIDs returns the ids that a cut must cover for every replica to follow it.
+func (v *shardView) listRequiredIDs() (ids []ID) {
 	for _, status := range v.statuses {
 		if status.Floor != nil {
-			ids = append(ids, status.Floor.ID, status.Request, getID(status.Confirmed))
+			ids = append(ids, status.Floor.ID, getID(status.Confirmed))
 		}
+	}
+	return ids
+}
+
+// listAwaitedIDs adds the requests. No cut waits to cover them, or a stream of them would prevent every cut.
+func (v *shardView) listAwaitedIDs() []ID {
+	ids := v.listRequiredIDs()
+	for _, status := range v.statuses {
+		ids = append(ids, status.Request)
 	}
 	return ids
 }

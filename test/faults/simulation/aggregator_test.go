@@ -48,7 +48,7 @@ type process struct {
 	*aggregator
 	node *replica.Node
 	db   *storage.DB
-	// cuts and register run only in a world with cuts.
+	// cuts and register run only in a world with cuts and values.
 	cuts     *cutProcess
 	register *registerProcess
 	// repairs runs only in a world with runsRepairs.
@@ -102,7 +102,10 @@ func (a *aggregator) startProcess() {
 	}, a.catalog, a.catalog.Placement.Number)
 	p.readRecords()
 	if w.cuts != nil {
-		p.register, p.cuts = newRegisterProcess(p), newCutProcess(p)
+		p.cuts = newCutProcess(p)
+	}
+	if w.values != nil {
+		p.register = newRegisterProcess(p)
 	}
 	w.scheduleRepeatedly(w.tickInterval, func() bool {
 		if w.now >= a.pausedUntil {
@@ -195,7 +198,7 @@ func (p *process) installCatalog(catalog *chain.Catalog) {
 	switch {
 	case catalog.Revision <= p.catalog.Revision:
 	case p.register != nil:
-		_ = p.register.node.InstallValue(p.world.cuts.values[catalog]) // A full disk refuses it until the next offer.
+		_ = p.register.node.InstallValue(p.world.values[catalog]) // A full disk refuses it until the next offer.
 	default:
 		p.switchCatalog(catalog)
 	}
@@ -205,6 +208,9 @@ func (p *process) switchCatalog(catalog *chain.Catalog) {
 	p.catalog = catalog
 	p.db.SetCatalog(catalog)
 	p.node.SetCatalog(catalog, catalog.Placement.Number)
+	if p.cuts != nil {
+		p.cuts.node.SetCatalog(catalog, catalog.Placement.Number, listNodeIDs(catalog))
+	}
 	p.readRecords()
 }
 

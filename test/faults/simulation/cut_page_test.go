@@ -28,7 +28,7 @@ func (p page) getSummary(store chain.StoreCode) (*wire.Summary, error) {
 }
 
 // startPage reads every store from the data of one reader, beside the confirmation of its catalog, and checks the
-// answer. Another reader can then be asked at once.
+// answer. That must be right under any catalog. Another reader can then be asked at once.
 func (w *world) startPage(p *process, done func(page)) {
 	before, startedAt := w.history, w.now
 	var result page
@@ -38,9 +38,6 @@ func (w *world) startPage(p *process, done func(page)) {
 		if pendingCount > 0 {
 			return
 		}
-		if !isConfirmed {
-			result = page{}
-		}
 		for store := range chain.StoreCode(storeCount) {
 			if answer, isAvailable := result.answers[store]; isAvailable {
 				w.checkAnswer(p, store, answer, before[store])
@@ -48,6 +45,9 @@ func (w *world) startPage(p *process, done func(page)) {
 			} else {
 				w.recordEvent("store unavailable", p.id, store)
 			}
+		}
+		if !isConfirmed {
+			result = page{}
 		}
 		done(result)
 		isNewer := func(store int) bool { return before[store].newest != w.history[store].newest }

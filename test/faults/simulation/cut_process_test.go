@@ -33,7 +33,8 @@ type cutProcess struct {
 	// totals is the reader's data.
 	totals map[chain.ShardCode]shardTotals
 	// heardAt has, by sender, the latest time at which a received message was sent.
-	heardAt map[string]time.Duration
+	heardAt     map[string]time.Duration
+	clockOffset time.Duration
 }
 
 func newCutProcess(p *process) *cutProcess {
@@ -44,9 +45,10 @@ func newCutProcess(p *process) *cutProcess {
 		heardAt: map[string]time.Duration{},
 	}
 	c.node = cut.NewNode(cut.Config{
-		ID: p.id, Host: c, Replica: p.node, MaxStagedBytes: maxStagedFrameCount, GetTime: p.node.GetTime,
+		ID: p.id, Host: c, Replica: p.node, MaxStagedBytes: maxStagedFrameCount,
+		GetTime:      func() time.Duration { return w.now + c.clockOffset },
 		GetRoundTrip: func() time.Duration { return 2*w.minLatency + 3*time.Millisecond }, GetRandom: w.random.Uint64,
-	}, p.catalog, p.catalog.Placement.Number, w.cuts.values[p.catalog].nodeIDs)
+	}, p.catalog, p.catalog.Placement.Number, listNodeIDs(p.catalog))
 	return c
 }
 

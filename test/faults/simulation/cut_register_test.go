@@ -24,29 +24,33 @@ func (v *catalogValue) NeedsInSyncMajority() bool {
 	return len(v.catalog.Placement.Shards[0].Replicas) < chain.QuorumRecoveryCount
 }
 
-func (c *cutWorld) addValue(catalog *chain.Catalog, excludedIDs []string) *catalogValue {
+func (w *world) addValue(catalog *chain.Catalog, excludedIDs []string) *catalogValue {
 	value := &catalogValue{
-		catalog: catalog, version: control.Version{Revision: catalog.Revision, Hash: fmt.Sprint(len(c.values))},
-		memberIDs: catalog.ListRegisterMembers(), excludedIDs: excludedIDs,
+		catalog: catalog, version: control.Version{Revision: catalog.Revision, Hash: fmt.Sprint(len(w.values))},
+		nodeIDs: listNodeIDs(catalog), memberIDs: catalog.ListRegisterMembers(), excludedIDs: excludedIDs,
 	}
-	for _, node := range catalog.Aggregators {
-		value.nodeIDs = append(value.nodeIDs, node.ID)
-	}
-	c.values[catalog] = value
+	w.values[catalog] = value
 	return value
 }
 
-// proposeCatalog makes next, a child of world.catalog, the newest one. In a world with cuts, a random node must commit
-// it, which can fail.
+func listNodeIDs(catalog *chain.Catalog) (ids []string) {
+	for _, node := range catalog.Aggregators {
+		ids = append(ids, node.ID)
+	}
+	return ids
+}
+
+// proposeCatalog makes next, a child of world.catalog, the newest one. In a world with a register, a random node must
+// commit it, which can fail.
 func (w *world) proposeCatalog(next *chain.Catalog) {
-	if w.cuts == nil {
+	if w.values == nil {
 		w.catalog = next
 		return
 	}
-	p, expected := w.drawAggregator().process, w.cuts.values[w.catalog].version
+	p, expected := w.drawAggregator().process, w.values[w.catalog].version
 	w.schedule(0, func() { // The caller can be inside a step of p.
 		p.runRegisterStep(func(node *control.Node[*catalogValue]) {
-			node.CompareAndSwap(expected, w.cuts.addValue(next, node.GetStatus().ExcludedIDs), func([]string, error) {})
+			node.CompareAndSwap(expected, w.addValue(next, node.GetStatus().ExcludedIDs), func([]string, error) {})
 		})
 	})
 }
@@ -67,7 +71,7 @@ func newRegisterProcess(p *process) *registerProcess {
 	w, r := p.world, &registerProcess{process: p}
 	r.node = control.NewNode(control.Config[*catalogValue]{
 		ID: p.id, Host: r, GetTime: p.node.GetTime, GetRandom: w.random.Uint64,
-	}, w.cuts.values[p.catalog], p.votes.state, p.votes.proposed)
+	}, w.values[p.catalog], p.votes.state, p.votes.proposed)
 	p.node.IsRegisterRecovered = func() bool { return r.node.GetStatus().IsRecovered }
 	p.node.IsChangingMembers = func() bool { return r.node.GetStatus().IsChangingMembers }
 	w.scheduleRepeatedly(8*control.TickInterval, func() bool {
@@ -101,7 +105,7 @@ func (r *registerProcess) SaveValue(value *catalogValue) error {
 	if err := r.checkSpace(); err != nil {
 		return err
 	}
-	if previous := w.cuts.values[w.catalog]; value.catalog.Revision > w.catalog.Revision {
+	if previous := w.values[w.catalog]; value.catalog.Revision > w.catalog.Revision {
 		w.catalog = value.catalog
 		w.recordEvent("catalog committed", value.catalog.Revision, value.catalog.Placement.Shards)
 		if control.ChangesMembers(previous, value) {
@@ -111,7 +115,6 @@ func (r *registerProcess) SaveValue(value *catalogValue) error {
 		w.reportFailure("%s installs a second catalog of revision %d", p.id, w.catalog.Revision)
 	}
 	p.switchCatalog(value.catalog)
-	p.cuts.node.SetCatalog(value.catalog, value.catalog.Placement.Number, value.nodeIDs)
 	return nil
 }
 

@@ -12,13 +12,13 @@ import (
 	"github.com/storesum/storesum/internal/crdt"
 )
 
-// cutWorld is the part of a world in which queries and acks use package cut, and package control commits the catalog.
+// cutWorld is the part of a world in which queries and acks use package cut.
 type cutWorld struct {
-	values map[*chain.Catalog]*catalogValue
 	// frameTime is what a sealer takes to compute a frame.
 	frameTime time.Duration
 	// sealerIDs has, by shard, the last node that has sent a frame to all readers.
 	sealerIDs [2]string
+	offered   []*cut.Cut
 	// aimedFaultRate is the share of applied frames that injectFaultAfterFrame follows with a fault.
 	aimedFaultRate float64
 	// committedAt has the time of each head's first commit, until it is answered. Each such delay is in answerDelays.
@@ -26,6 +26,8 @@ type cutWorld struct {
 	answered     [storeCount]crdt.Head
 	answerDelays []time.Duration
 }
+
+func newCutWorld() *cutWorld { return &cutWorld{committedAt: map[crdt.StoreHead]time.Duration{}} }
 
 func (c *cutWorld) recordCommits(heads []crdt.StoreHead, now time.Duration) {
 	for _, head := range heads {
@@ -54,6 +56,7 @@ func (w *world) recordFrame(p *process, isFetched bool, base cut.ID, sealed *cut
 		return
 	}
 	w.recordEvent("cut offered", p.id, sealed.Shard, base, sealed.ID)
+	w.checkCoverage(sealed)
 	if !sealed.IsComplete {
 		w.recordEvent("cut incomplete", p.id)
 	}
@@ -61,6 +64,22 @@ func (w *world) recordFrame(p *process, isFetched bool, base cut.ID, sealed *cut
 		w.recordEvent("sealer changed", p.id)
 		w.cuts.sealerIDs[sealed.Shard] = p.id
 	}
+}
+
+// checkCoverage finds a false claim of a sealer at once. A wrong answer would need its cut to be confirmed.
+func (w *world) checkCoverage(sealed *cut.Cut) {
+	for _, earlier := range w.cuts.offered {
+		if earlier.Shard != sealed.Shard || !sealed.Covers(earlier.ID) || w.hasLostMajority {
+			continue
+		}
+		for _, covered := range earlier.Stores {
+			state := sealed.GetStore(covered.Store)
+			if head := crdt.GetHead(state.Summary); !state.IsUnavailable && head.Less(crdt.GetHead(covered.Summary)) {
+				w.reportFailure("store %d: a cut with %+v covers one with %+v", state.Store, head, crdt.GetHead(covered.Summary))
+			}
+		}
+	}
+	w.cuts.offered = append(w.cuts.offered, sealed)
 }
 
 // addReaders returns catalog with nodes that never get a shard or a vote.
@@ -72,12 +91,12 @@ func addReaders(catalog *chain.Catalog, ids ...string) *chain.Catalog {
 	return catalog
 }
 
-// newStoppedCutWorld needs world.startProcesses.
+// newStoppedCutWorld has cuts and a register, and needs world.startProcesses.
 func newStoppedCutWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world {
 	w := newStoppedWorld(random, catalog, isScripted)
 	w.maxLostCount = (len(catalog.Placement.Shards[0].Replicas) - 1) / 2
-	w.cuts = &cutWorld{values: map[*chain.Catalog]*catalogValue{}, committedAt: map[crdt.StoreHead]time.Duration{}}
-	w.cuts.addValue(catalog, nil)
+	w.cuts, w.values = newCutWorld(), map[*chain.Catalog]*catalogValue{}
+	w.addValue(catalog, nil)
 	return w
 }
 
@@ -99,24 +118,35 @@ func (w *world) isolateNodes(inside []*aggregator, until time.Duration) {
 	}
 }
 
+// drawFaultTarget returns a shard and, half of the time, its sealer.
+func (w *world) drawFaultTarget() (*aggregator, chain.ShardCode) {
+	code := chain.ShardCode(w.random.IntN(len(w.cuts.sealerIDs)))
+	if sealerID := w.cuts.sealerIDs[code]; sealerID != "" && w.random.IntN(2) == 0 {
+		return w.getAggregator(sealerID), code
+	}
+	return w.drawAggregator(), code
+}
+
+func (w *world) slowDisk(a *aggregator, syncDelay, duration time.Duration) {
+	w.recordEvent("slow disk", a.id, syncDelay)
+	a.syncDelay = syncDelay
+	w.schedule(duration, func() { a.syncDelay = 0 })
+}
+
 // injectCutFault adds the faults that concern only cuts to those of injectFault.
 func (w *world) injectCutFault() bool {
 	if w.isHealed {
 		return false
 	}
-	a, code, duration := w.drawAggregator(), chain.ShardCode(w.random.IntN(2)), w.drawDuration(3*time.Second)
-	if sealerID := w.cuts.sealerIDs[code]; sealerID != "" && w.random.IntN(2) == 0 {
-		a = w.getAggregator(sealerID)
-	}
+	a, code := w.drawFaultTarget()
+	duration := w.drawDuration(3 * time.Second)
 	switch w.random.IntN(7) {
 	case 0:
 		w.recordEvent("slow frames", a.id)
 		a.frameDelay = w.drawDuration(2 * time.Second)
 		w.schedule(duration, func() { a.frameDelay = 0 })
 	case 1:
-		w.recordEvent("slow disk", a.id)
-		a.syncDelay = w.drawDuration(2 * time.Second)
-		w.schedule(duration, func() { a.syncDelay = 0 })
+		w.slowDisk(a, w.drawDuration(2*time.Second), duration)
 	case 2:
 		for _, replica := range w.listReplicas(code) {
 			w.restartAtOnce(replica)
@@ -161,27 +191,109 @@ func (w *world) injectFaultAfterFrame(p *process, code chain.ShardCode) {
 
 func runCutSeed(seed uint64) *scheduler {
 	random := rand.New(rand.NewPCG(seed, 23))
-	catalog := []*chain.Catalog{getCatalogs()[3], getCatalogs()[3], buildTwoGroupCatalog(), getCatalogs()[5]}[random.IntN(4)]
-	w := newStoppedCutWorld(random, addReaders(catalog, "r", "s"), false)
+	w := newRandomCutWorld(random)
+	w.runFaults(func(w *world) { w.scheduleRepeatedly(time.Second<<random.IntN(4), w.injectCutFault) })
+	w.requireRecovery()
+	return w.scheduler
+}
+
+// runBusyCutSeed has only short faults, so most acks and cuts succeed, and sealers compete.
+func runBusyCutSeed(seed uint64) *scheduler {
+	w := newRandomCutWorld(rand.New(rand.NewPCG(seed, 25)))
+	w.delayRate = []float64{0, 0.02, 0.1}[w.random.IntN(3)]
+	w.scheduleRepeatedly(100*time.Millisecond<<w.random.IntN(5), w.requestBarrier)
+	w.scheduleRepeatedly(400*time.Millisecond<<w.random.IntN(3), w.injectShortFault)
+	w.runUntil(8 * time.Second)
+	w.healFaults()
+	w.requireRecovery()
+	return w.scheduler
+}
+
+// requestBarrier does what a saved conflict does, which few seeds have.
+func (w *world) requestBarrier() bool {
+	p, store := w.drawAggregator().process, chain.StoreCode(w.random.IntN(storeCount))
+	p.runStep(func() {
+		p.cuts.node.WaitForBarrier(store, func(isVisible bool) {
+			if isVisible {
+				w.recordEvent("request covered", p.id, store)
+			}
+		})
+	})
+	return !w.isHealed
+}
+
+func (w *world) injectShortFault() bool {
+	if w.isHealed {
+		return false
+	}
+	a, _ := w.drawFaultTarget()
+	switch w.random.IntN(6) {
+	case 0:
+		w.restartAtOnce(a)
+	case 1:
+		w.isolateNodes([]*aggregator{a}, w.now+w.drawDuration(time.Second))
+	case 2:
+		w.recordEvent("store reset", a.id) // As after damage, but it takes no copy from a peer.
+		p := a.process
+		p.runStep(func() { p.node.HandleDamage([]chain.StoreCode{chain.StoreCode(w.random.IntN(storeCount))}) })
+	case 3:
+		w.changePlacement()
+	default:
+		duration := w.drawDuration(3 * time.Second)
+		w.slowDisk(a, w.drawDuration(900*time.Millisecond), duration)
+		if w.random.IntN(3) > 0 {
+			w.accelerateClock(a.process, w.now+duration)
+		}
+	}
+	return true
+}
+
+// accelerateClock makes every timeout of p expire early, so that it seals whenever it can. No safety rule may notice.
+func (w *world) accelerateClock(p *process, until time.Duration) {
+	w.recordEvent("fast clock")
+	w.scheduleRepeatedly(10*time.Millisecond, func() bool {
+		p.runStep(func() { p.cuts.clockOffset += w.drawDuration(time.Second) })
+		return w.now < until
+	})
+}
+
+func newRandomCutWorld(random *rand.Rand) *world {
+	catalogs := []*chain.Catalog{getCatalogs()[3], getCatalogs()[3], buildTwoGroupCatalog(), getCatalogs()[5]}
+	w := newStoppedCutWorld(random, addReaders(catalogs[random.IntN(len(catalogs))], "r", "s"), false)
 	w.cuts.frameTime = []time.Duration{0, 30 * time.Millisecond, 300 * time.Millisecond}[random.IntN(3)]
 	w.cuts.aimedFaultRate = []float64{0, 0.01, 0.04}[random.IntN(3)]
 	w.startProcesses()
-	w.runFaults(func(w *world) { w.scheduleRepeatedly(time.Second<<random.IntN(4), w.injectCutFault) })
+	return w
+}
+
+func (w *world) requireRecovery() {
 	w.runUntil(w.now + 4*time.Second) // Pauses and delayed messages outlast the faults.
 	w.runUntilConverged()
 	if w.failure == nil {
 		w.requireCurrentPages()
 	}
-	return w.scheduler
+}
+
+// runCutSeeds has a low default, since a seed takes several times as long as one without cuts.
+func runCutSeeds(t *testing.T, runSeed func(seed uint64) *scheduler, requiredEvents ...string) {
+	count := *seedCount
+	if count == defaultSeedCount {
+		count = map[bool]uint64{false: 25, true: 3}[testing.Short()]
+	}
+	runSeedCount(t, count, runSeed, requiredEvents)
 }
 
 func TestPromisesHoldWithCuts(t *testing.T) {
-	runFewerSeeds(t, runCutSeed, "ack", "answer", "conflict saved", "members changed", "sealer changed", "cut incomplete",
+	runCutSeeds(t, runCutSeed, "ack", "answer", "conflict saved", "members changed", "sealer changed", "cut incomplete",
 		"frame fetched", "reader reloaded", "owner read", "store unavailable", "aggregator old disk", "damage found")
 }
 
+func TestPromisesHoldWithCompetingSealers(t *testing.T) {
+	runCutSeeds(t, runBusyCutSeed, "ack", "answer", "request covered", "sealer changed", "store reset", "owner read")
+}
+
 func TestSeedReproducesCutRun(t *testing.T) {
-	if first, second := runCutSeed(7), runCutSeed(7); !maps.Equal(first.counts, second.counts) {
+	if first, second := runBusyCutSeed(7), runBusyCutSeed(7); !maps.Equal(first.counts, second.counts) {
 		t.Errorf("events %v, then %v", first.counts, second.counts)
 	}
 }

@@ -51,6 +51,8 @@ type world struct {
 	maxLostCount int           // Of aggregators that have lost data and are not ready again.
 	tickInterval time.Duration // The longest time between two ticks.
 	cuts         *cutWorld     // Nil unless queries and acks use cuts.
+	// values has each proposed catalog. It is nil unless the aggregators commit catalogs in the register.
+	values map[*chain.Catalog]*catalogValue
 }
 
 func (w *world) getAggregator(id string) *aggregator {
@@ -62,6 +64,9 @@ func (w *world) drawAggregator() *aggregator { return w.aggregators[w.random.Int
 // newWorld starts the aggregators, the gateways, the analysts and the operator.
 func newWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world {
 	w := newStoppedWorld(random, catalog, isScripted)
+	if *usesCuts {
+		w.cuts = newCutWorld()
+	}
 	w.startProcesses()
 	return w
 }

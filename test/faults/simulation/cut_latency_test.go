@@ -1,0 +1,168 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// maxAddedWait bounds, in simulated time, what one node's fault adds to a page of another node.
+const maxAddedWait = 100 * time.Millisecond
+
+// singleFault is injected into a cluster of two groups and two readers, in which a seals shard 0.
+type singleFault struct {
+	name string
+	// faultyIDs lists the nodes whose own pages are not measured.
+	faultyIDs []string
+	inject    func(*world, *aggregator)
+}
+
+func killNode(_ *world, a *aggregator) { a.process = nil }
+
+func pauseNode(w *world, a *aggregator) { a.pausedUntil = w.now + 1500*time.Millisecond }
+
+func restartNode(w *world, a *aggregator) {
+	a.process = nil
+	w.schedule(600*time.Millisecond, a.startProcess)
+}
+
+func slowFrames(_ *world, a *aggregator) { a.frameDelay = 2 * time.Second }
+
+func slowLinks(w *world, a *aggregator) { w.sendDelays[a.id] = 400 * time.Millisecond }
+
+var singleFaults = []singleFault{
+	{"no fault", nil, nil},
+	{"sealer killed", []string{"a"}, killNode},
+	{"sealer paused", []string{"a"}, pauseNode},
+	{"sealer restarted", []string{"a"}, restartNode},
+	{"sealer with slow frames", []string{"a"}, slowFrames},
+	{"sealer with slow links", []string{"a"}, slowLinks},
+	{"sealer with a slow disk", []string{"a"}, func(_ *world, a *aggregator) { a.syncDelay = 2 * time.Second }},
+	{"sealer with a full disk", []string{"a"}, func(w *world, a *aggregator) { a.disk.fullUntil = w.now + time.Hour }},
+	{"replica killed", []string{"b"}, killNode},
+	{"replica with slow frames", []string{"b"}, slowFrames},
+	{"reader killed", []string{"r"}, killNode},
+	{"reader paused", []string{"r"}, pauseNode},
+	{"reader with slow frames", []string{"r"}, slowFrames},
+	{"reader with slow links", []string{"r"}, slowLinks},
+	{"a third of the nodes killed", []string{"a", "d", "r"}, killNode},
+}
+
+// latencies is what the pages of the nodes without the fault have seen.
+type latencies struct {
+	waits, answerDelays                     []time.Duration
+	partialCount, reloadCount, noOwnerCount int
+}
+
+func describeDurations(durations []time.Duration) string {
+	slices.Sort(durations)
+	getMilliseconds := func(percent int) int64 { return durations[(len(durations)-1)*percent/100].Milliseconds() }
+	return fmt.Sprintf("%d, %d, %d", getMilliseconds(50), getMilliseconds(99), getMilliseconds(100))
+}
+
+func (l *latencies) String() string {
+	return fmt.Sprintf("%d pages; median, p99 and maximum in ms: wait %s; commit to answer %s; "+
+		"%d partial pages, %d reloads, %d without an owner", len(l.waits), describeDurations(l.waits),
+		describeDurations(l.answerDelays), l.partialCount, l.reloadCount, l.noOwnerCount)
+}
+
+// newHealthyCutWorld has two groups and two readers, frames of 30 to 60 ms, and a current cut on every node.
+func newHealthyCutWorld(seed uint64, minLatency time.Duration) *world {
+	w := newStoppedCutWorld(rand.New(rand.NewPCG(seed, 24)), addReaders(buildTwoGroupCatalog(), "r", "s"), true)
+	w.minLatency, w.tickInterval, w.cuts.frameTime = minLatency, 8*time.Millisecond, 30*time.Millisecond
+	w.sendDelays = map[string]time.Duration{}
+	for w.startProcesses(); w.now < time.Second; w.runUntil(w.now + 100*time.Millisecond) {
+		for _, g := range w.gateways {
+			g.connectTo(w.listReplicas(w.catalog.Stores[g.store].Shard)[2])
+		}
+	}
+	w.runUntilConverged()
+	return w
+}
+
+// measureFault adds the pages of the 2.5 s after the fault, during which every store writes.
+func (l *latencies) measureFault(w *world, fault singleFault) {
+	w.scheduleRepeatedly(100*time.Millisecond, func() bool {
+		w.releaseVersions()
+		return true
+	})
+	w.runUntil(w.now + 1500*time.Millisecond + w.drawDuration(250*time.Millisecond))
+	var faulty []*aggregator
+	for _, id := range fault.faultyIDs {
+		faulty = append(faulty, w.getAggregator(w.mapToRole(id)))
+		fault.inject(w, faulty[len(faulty)-1])
+	}
+	for _, g := range w.gateways {
+		if slices.Contains(faulty, g.onlyTarget) {
+			g.connectTo(slices.DeleteFunc(w.listReplicas(w.catalog.Stores[g.store].Shard), func(a *aggregator) bool {
+				return slices.Contains(faulty, a)
+			})[0])
+		}
+	}
+	w.cuts.answerDelays = nil
+	clear(w.counts)
+	endTime := w.now + 2500*time.Millisecond
+	w.scheduleRepeatedly(10*time.Millisecond, func() bool {
+		if a, startedAt := w.drawAggregator(), w.now; !slices.Contains(faulty, a) {
+			w.startPage(a.process, func(result page) {
+				l.waits = append(l.waits, w.now-startedAt)
+				if len(result.answers) < storeCount {
+					l.partialCount++
+				}
+				w.readFromOwners(a.process, result, func(bool) {})
+			})
+		}
+		return w.now < endTime
+	})
+	w.runUntil(endTime + time.Second)
+	l.answerDelays = append(l.answerDelays, w.cuts.answerDelays...)
+	l.reloadCount, l.noOwnerCount = l.reloadCount+w.counts["reader reloaded"], l.noOwnerCount+w.counts["no owner"]
+	for head, committedAt := range w.cuts.committedAt {
+		if committedAt < endTime {
+			w.reportFailure("%+v, which was committed at %v, is not answered", head, committedAt)
+		}
+	}
+}
+
+// mapToRole exchanges the first replica of each shard with its sealer.
+func (w *world) mapToRole(id string) string {
+	for code, sealerID := range w.cuts.sealerIDs {
+		switch firstID := w.listReplicas(chain.ShardCode(code))[0].id; id {
+		case firstID:
+			return sealerID
+		case sealerID:
+			return firstID
+		}
+	}
+	return id
+}
+
+// The times are simulated, so they do not depend on the machine. -v prints them, and -seed-count takes more samples.
+func TestOneFaultDelaysNoPageOfAnotherNode(t *testing.T) {
+	runCount := *seedCount
+	if runCount == defaultSeedCount {
+		runCount = 1
+	}
+	for _, minLatency := range []time.Duration{0, 25 * time.Millisecond} {
+		for _, fault := range singleFaults {
+			t.Run(fmt.Sprintf("%s,round trip %v", fault.name, 2*minLatency), func(t *testing.T) {
+				t.Parallel()
+				l := &latencies{}
+				for seed := *firstSeed; seed < *firstSeed+runCount; seed++ {
+					w := newHealthyCutWorld(seed, minLatency)
+					if l.measureFault(w, fault); w.failure != nil {
+						t.Fatalf("seed %d: %v", seed, w.failure)
+					}
+				}
+				t.Log(l)
+				if slices.Max(l.waits) > 2*minLatency+maxAddedWait || l.partialCount > 0 {
+					t.Errorf("expected whole pages within a round trip and %v", maxAddedWait)
+				}
+			})
+		}
+	}
+}
