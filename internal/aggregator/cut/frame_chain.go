@@ -7,10 +7,12 @@ import (
 
 const (
 	maxStagedCount = 64
-	// A reader fetches a frame that is fetchDelay late for a floor, or offerTimeout for an offer. The delay doubles with
-	// each retry, up to maxFetchDoublings times.
+	// A reader fetches a frame that is fetchDelay late for a floor. The delay doubles with each fetch, up to
+	// maxFetchDoublings times, until the reader has caught up. So a slow reader soon waits for the frames under way.
 	fetchDelay        = 40 * time.Millisecond
 	maxFetchDoublings = 5
+	// longFetchDelay applies to the frame of an offer, for which no read waits, and after a fetch of a full frame.
+	longFetchDelay = time.Second
 )
 
 // frameChain is a reader's state for one shard: the cut of its data, and the frames that may follow it.
@@ -21,8 +23,11 @@ type frameChain struct {
 	applied *Cut
 	staged  []*Frame // In the order of arrival.
 
-	missing    timer // Runs from the last fetch, or the start of a lack.
-	fetchCount int
+	// missing runs while the reader lacks a frame, from the last fetch or applied frame.
+	missing timer
+	// fetchCount counts the fetches since the reader last lacked nothing, and stallCount those since the last frame.
+	fetchCount, stallCount int
+	awaitsFullFrame        bool
 }
 
 // stageFrame drops the oldest frames beyond maxBytes, which a fetch then replaces. One frame may pass that limit.
@@ -61,7 +66,7 @@ func (c *frameChain) takeNextFrame(view *shardView) *Frame {
 		return nil
 	}
 	frame := c.staged[index]
-	c.applied, c.fetchCount, c.missing = frame.Cut, 0, timer{}
+	c.applied, c.stallCount, c.awaitsFullFrame, c.missing = frame.Cut, 0, false, timer{}
 	c.staged = slices.DeleteFunc(c.staged, func(other *Frame) bool { return c.applied.Covers(other.Cut.ID) })
 	return frame
 }
@@ -82,24 +87,28 @@ func (c *frameChain) findMissingCut(status ShardStatus) (id ID, isLate bool) {
 
 // planFetch returns the index of a replica and the fetch that is due for it, or -1. A full frame costs as much as a
 // start, so each replica is first asked for the changes.
-func (c *frameChain) planFetch(view *shardView, isResponsive func(nodeID string) bool, now time.Duration) (int, Fetch) {
+func (c *frameChain) planFetch(
+	view *shardView, isResponsive func(nodeID string) bool, roundTrip, now time.Duration,
+) (int, Fetch) {
 	var sources []int
-	delay := offerTimeout
+	delay, hasLateFrame := longFetchDelay, false
 	for index, status := range view.statuses {
 		if id, isLate := c.findMissingCut(status); id != (ID{}) && isResponsive(view.replicaIDs[index]) {
-			sources = append(sources, index)
-			if isLate {
-				delay = fetchDelay << min(c.fetchCount, maxFetchDoublings)
-			}
+			sources, hasLateFrame = append(sources, index), hasLateFrame || isLate
 		}
+	}
+	if !hasLateFrame {
+		c.fetchCount = 0
+	} else if !c.awaitsFullFrame {
+		delay = fetchDelay<<min(c.fetchCount, maxFetchDoublings) + time.Duration(min(c.stallCount, 1))*roundTrip
 	}
 	c.missing.update(len(sources) > 0, now)
 	if !c.missing.hasLasted(delay, now) {
 		return -1, Fetch{}
 	}
-	source := sources[c.fetchCount%len(sources)]
+	source := sources[c.stallCount%len(sources)]
 	target, _ := c.findMissingCut(view.statuses[source])
-	allowsFull := c.fetchCount >= len(sources)
-	c.fetchCount, c.missing.startedAt = c.fetchCount+1, now
-	return source, Fetch{Shard: view.code, Base: c.applied.ID, Target: target, AllowsFull: allowsFull}
+	c.awaitsFullFrame = c.applied == noCut || c.stallCount >= len(sources)
+	c.fetchCount, c.stallCount, c.missing.startedAt = c.fetchCount+1, c.stallCount+1, now
+	return source, Fetch{Shard: view.code, Base: c.applied.ID, Target: target, AllowsFull: c.awaitsFullFrame}
 }

@@ -19,7 +19,7 @@ type Replica interface {
 
 // ShardState summarizes a replica's part in one shard.
 type ShardState struct {
-	// Incarnation changes with the catalog's digest, and before any committed state falls.
+	// Incarnation is not 0. It changes with the catalog's digest, and before any committed state falls.
 	Incarnation uint64
 	// ChangeCount rises with each change of the result of Replica.ListStoreStates.
 	ChangeCount uint64
@@ -38,7 +38,8 @@ type Host interface {
 	PublishCut(c *Cut, done func(isExact bool))
 	ReleaseCut(c *Cut)
 	// SendFrame computes the Frame between the snapshots of two published cuts, or a full one if base is zero. It leads to
-	// HandleFrame at each of readerIDs, which can include this node, and is as unreliable as SendMessage.
+	// HandleFrame at each of readerIDs, which can include this node, and is as unreliable as SendMessage. The Host drops
+	// a full frame for a reader to which one of that shard is under way.
 	SendFrame(readerIDs []string, base ID, c *Cut)
 	// ApplyFrame makes the reader's data that of frame.Cut before it returns.
 	ApplyFrame(frame *Frame)

@@ -64,7 +64,8 @@ func NewNode(config Config, catalog *chain.Catalog, catalogDigest uint64, reader
 
 // SetCatalog follows each such call of the Replica, with its arguments. readerIDs lists every node that runs a Node.
 func (n *Node) SetCatalog(catalog *chain.Catalog, digest uint64, readerIDs []string) {
-	isNewPlacement := n.catalog == nil || digest != n.catalogDigest
+	previous := n.catalog
+	isNewPlacement := previous == nil || digest != n.catalogDigest
 	n.catalog, n.catalogDigest, n.readerIDs = catalog, digest, readerIDs
 	for code := len(n.shards); code < len(catalog.Placement.Shards); code++ {
 		n.shards = append(n.shards, &shard{shardView: shardView{code: chain.ShardCode(code)}})
@@ -74,16 +75,13 @@ func (n *Node) SetCatalog(catalog *chain.Catalog, digest uint64, readerIDs []str
 		n.shards[store.Shard].hasStores = true
 	}
 	if isNewPlacement {
-		n.loadPlacement()
+		n.loadPlacement(previous)
 	}
 	n.loadPeers(isNewPlacement)
 }
 
-func (n *Node) loadPlacement() {
-	for _, r := range n.rounds {
-		clear(r.firstReplies)
-		clear(r.lastReplies)
-	}
+func (n *Node) loadPlacement(previous *chain.Catalog) {
+	n.probedAt = n.GetTime() - readProbeInterval // The waiting reads need replies under this placement.
 	for code, sh := range n.shards {
 		var placed chain.Shard // A catalog after a total loss can have fewer shards.
 		if code < len(n.catalog.Placement.Shards) {
@@ -99,10 +97,11 @@ func (n *Node) loadPlacement() {
 			sh.replica = nil
 			continue
 		}
+		keepsFloor := sh.replica != nil && canKeepFloor(previous.Placement, n.catalog.Placement, sh.code)
 		if sh.replica == nil {
 			sh.replica = &shardReplica{node: n, view: &sh.shardView, confirmed: noCut}
 		}
-		sh.replica.selfIndex, sh.replica.offers = selfIndex, make([]seenOffer, len(sh.replicaIDs))
+		sh.replica.setPlacement(selfIndex, keepsFloor)
 	}
 }
 
@@ -154,19 +153,21 @@ func (n *Node) HandleMessage(nodeID string, message *Message) {
 	if message.Probe != (ID{}) && !p.outbox.ReplyTo.includes(message.Probe) {
 		p.outbox.ReplyTo = message.Probe
 	}
-	// Nodes count each other only under equal digests, so all members of a quorum agree on what a quorum is.
-	if status := message.Status; status != nil && status.CatalogDigest == n.catalogDigest {
-		n.handleStatus(p, status)
+	if message.Status != nil {
+		n.handleStatus(p, message.Status)
 		if message.ReplyTo.Incarnation == n.lastProbe.Incarnation {
-			n.recordReply(nodeID, message.ReplyTo.Sequence, status)
+			n.recordReply(nodeID, message.ReplyTo.Sequence, message.Status)
 		}
 	}
 	n.handleRequests(nodeID, message)
 }
 
+// isSamePlacement lets nodes count each other, so that all members of a quorum agree on what a quorum is.
+func (n *Node) isSamePlacement(status *Status) bool { return status.CatalogDigest == n.catalogDigest }
+
 // handleStatus may take a delayed status of an earlier process. That costs at most a barrier, until the next probe.
 func (n *Node) handleStatus(p *peer, status *Status) {
-	if p.statusID.includes(status.ID) && p.statusID != status.ID {
+	if !n.isSamePlacement(status) || p.statusID.includes(status.ID) && p.statusID != status.ID {
 		return
 	}
 	p.statusID = status.ID
@@ -249,7 +250,7 @@ func (n *Node) advanceReader(sh *shard, now time.Duration) {
 			}
 		}
 	}
-	if index, fetch := sh.frames.planFetch(&sh.shardView, n.isResponsive, now); index >= 0 {
+	if index, fetch := sh.frames.planFetch(&sh.shardView, n.isResponsive, n.GetRoundTrip(), now); index >= 0 {
 		if p := n.getPeer(sh.replicaIDs[index]); p != nil {
 			p.outbox.Fetches = append(p.outbox.Fetches, fetch)
 		} else {

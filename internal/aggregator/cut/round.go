@@ -69,25 +69,33 @@ func (r *round) recordReply(nodeID string, probeID uint64, status *Status) {
 // judgment is the state of one shard in a round.
 type judgment struct {
 	Verdict
-	// hasReadyQuorum means that a later cut can make every store available.
-	hasReadyQuorum bool
+	// expectsQuorum means that a later cut or catalog can make every store available.
+	expectsQuorum bool
 }
 
 func (j judgment) isFinal() bool { return j.Cut != nil && len(j.unready) == 0 }
 
-func (r *round) judgeShard(view *shardView, applied *Cut) judgment {
-	var counted, covered quorum.Set
+func (r *round) judgeShard(view *shardView, applied *Cut, isSamePlacement func(*Status) bool) judgment {
+	var counted, covered, mismatched quorum.Set
 	var unreadyHolders map[chain.StoreCode]quorum.Set
 	for index, id := range view.replicaIDs {
-		if r.lastReplies[id] == nil || !r.lastReplies[id].Shards[view.code].IsCounted {
+		first, last := r.firstReplies[id], r.lastReplies[id]
+		if last != nil && !isSamePlacement(last) {
+			mismatched |= 1 << index
 			continue
 		}
-		first, last := r.firstReplies[id].Shards[view.code], r.lastReplies[id].Shards[view.code]
+		if last == nil || !last.Shards[view.code].IsCounted {
+			continue
+		}
 		counted |= 1 << index
-		if applied.Covers(last.Floor.ID) || first.IsCounted && applied.Covers(first.Floor.ID) {
+		isCovered := func(reply *Status) bool {
+			status := reply.Shards[view.code]
+			return isSamePlacement(reply) && status.IsCounted && applied.Covers(status.Floor.ID)
+		}
+		if isCovered(first) || isCovered(last) {
 			covered |= 1 << index
 		}
-		for _, code := range last.Unready {
+		for _, code := range last.Shards[view.code].Unready {
 			if unreadyHolders == nil {
 				unreadyHolders = map[chain.StoreCode]quorum.Set{}
 			}
@@ -101,7 +109,7 @@ func (r *round) judgeShard(view *shardView, applied *Cut) judgment {
 		}
 	}
 	slices.Sort(j.unready)
-	j.hasReadyQuorum = view.isQuorum(counted) && len(j.unready) == 0
+	j.expectsQuorum = view.isQuorum(counted|mismatched) && len(j.unready) == 0
 	if view.isQuorum(covered) {
 		j.Cut = applied
 	}
@@ -124,7 +132,7 @@ func (n *Node) finishReads(r *round, now time.Duration) bool {
 	getJudgment := func(code chain.ShardCode) judgment {
 		j, isKnown := judgments[code]
 		if sh := n.shards[code]; !isKnown && sh.hasStores {
-			j = r.judgeShard(&sh.shardView, sh.frames.applied)
+			j = r.judgeShard(&sh.shardView, sh.frames.applied, n.isSamePlacement)
 			judgments[code] = j
 		}
 		return j
@@ -134,7 +142,7 @@ func (n *Node) finishReads(r *round, now time.Duration) bool {
 		age := now - pending.startedAt
 		for _, code := range pending.shards {
 			j := getJudgment(code)
-			if n.shards[code].hasStores && !j.isFinal() && age < readTimeout && (j.hasReadyQuorum || age < quorumTimeout) {
+			if n.shards[code].hasStores && !j.isFinal() && age < readTimeout && (j.expectsQuorum || age < quorumTimeout) {
 				return false
 			}
 		}

@@ -18,6 +18,8 @@ type shardReplica struct {
 	selfIndex int
 
 	state ShardState
+	// expectsIncarnation means that a new placement, which has set the floor, explains the next change of state.Incarnation.
+	expectsIncarnation bool
 	// committed caches Replica.ListStoreStates. It is nil after a change.
 	committed []StoreState
 	confirmed *Cut
@@ -41,6 +43,14 @@ type seenOffer struct {
 	seenAt time.Duration
 }
 
+// setPlacement follows shardView.setPlacement.
+func (r *shardReplica) setPlacement(selfIndex int, keepsFloor bool) {
+	r.selfIndex, r.offers, r.expectsIncarnation = selfIndex, make([]seenOffer, len(r.view.replicaIDs)), true
+	if !keepsFloor {
+		r.floor.reset(r.node.GetRandom())
+	}
+}
+
 func (r *shardReplica) getCommitted() []StoreState {
 	if r.committed == nil {
 		r.committed = r.node.Replica.ListStoreStates(r.view.code)
@@ -48,18 +58,20 @@ func (r *shardReplica) getCommitted() []StoreState {
 	return r.committed
 }
 
-// readState starts a new marker and a new sealer with each incarnation of the replica: at a start (L1), under a new
-// placement (L2), and after damage, which lowers its committed states.
+// readState starts a new sealer with each incarnation of the replica, since damage lowers its committed states. Damage
+// also spoils its published cuts, so it starts a marker, which brings a new cut.
 func (r *shardReplica) readState() {
 	state := r.node.Replica.GetShardState(r.view.code)
 	if state != r.state {
 		r.committed, r.areStatesTracked = nil, false
 	}
-	if r.sealer == nil || state.Incarnation != r.state.Incarnation {
-		r.floor.reset(r.node.GetRandom())
+	if state.Incarnation != r.state.Incarnation {
+		if !r.expectsIncarnation {
+			r.floor.reset(r.node.GetRandom())
+		}
 		r.sealer, r.publisher, r.takeover = newSealer(r.view.code, r.node.GetRandom()), nil, takeover{}
 	}
-	r.state = state
+	r.state, r.expectsIncarnation = state, false
 }
 
 // recordOwnStatus lets the rules treat this replica like the others.

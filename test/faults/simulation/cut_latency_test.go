@@ -49,13 +49,22 @@ var singleFaults = []singleFault{
 	{"reader paused", []string{"r"}, pauseNode},
 	{"reader with slow frames", []string{"r"}, slowFrames},
 	{"reader with slow links", []string{"r"}, slowLinks},
+	{"MOVE", []string{"r"}, func(w *world, _ *aggregator) { w.startMove(0, 1) }},
+	{"ROLL", []string{"a", "b"}, func(w *world, a *aggregator) {
+		d := time.Duration(0)
+		if a.id == w.mapToRole("b") {
+			d = 1200 * time.Millisecond
+		}
+		w.schedule(d, func() { restartNode(w, a) })
+	}},
 	{"a third of the nodes killed", []string{"a", "d", "r"}, killNode},
 }
 
 // latencies is what the pages of the nodes without the fault have seen.
 type latencies struct {
-	waits, answerDelays                     []time.Duration
-	partialCount, reloadCount, noOwnerCount int
+	waits, answerDelays []time.Duration
+	partialCount        int
+	counts              map[string]int // Of events, on all nodes.
 }
 
 func describeDurations(durations []time.Duration) string {
@@ -66,13 +75,14 @@ func describeDurations(durations []time.Duration) string {
 
 func (l *latencies) String() string {
 	return fmt.Sprintf("%d pages; median, p99 and maximum in ms: wait %s; commit to answer %s; "+
-		"%d partial pages, %d reloads, %d without an owner", len(l.waits), describeDurations(l.waits),
-		describeDurations(l.answerDelays), l.partialCount, l.reloadCount, l.noOwnerCount)
+		"%d partial, %d without an owner; %d cuts, %d fetches, %d reloads", len(l.waits), describeDurations(l.waits),
+		describeDurations(l.answerDelays), l.partialCount, l.counts["no owner"], l.counts["cut offered"],
+		l.counts["frame fetched"], l.counts["reader reloaded"])
 }
 
 // newHealthyCutWorld has two groups and two readers, frames of 30 to 60 ms, and a current cut on every node.
 func newHealthyCutWorld(seed uint64, minLatency time.Duration) *world {
-	w := newStoppedCutWorld(rand.New(rand.NewPCG(seed, 24)), addReaders(buildTwoGroupCatalog(), "r", "s"), true)
+	w := newStoppedCutWorld(rand.New(rand.NewPCG(seed, 24)), addReaders(buildTwoGroupCatalog()), true)
 	w.minLatency, w.tickInterval, w.cuts.frameTime = minLatency, 8*time.Millisecond, 30*time.Millisecond
 	w.sendDelays = map[string]time.Duration{}
 	for w.startProcesses(); w.now < time.Second; w.runUntil(w.now + 100*time.Millisecond) {
@@ -120,7 +130,9 @@ func (l *latencies) measureFault(w *world, fault singleFault) {
 	})
 	w.runUntil(endTime + time.Second)
 	l.answerDelays = append(l.answerDelays, w.cuts.answerDelays...)
-	l.reloadCount, l.noOwnerCount = l.reloadCount+w.counts["reader reloaded"], l.noOwnerCount+w.counts["no owner"]
+	for name, count := range w.counts {
+		l.counts[name] += count
+	}
 	for head, committedAt := range w.cuts.committedAt {
 		if committedAt < endTime {
 			w.reportFailure("%+v, which was committed at %v, is not answered", head, committedAt)
@@ -151,7 +163,7 @@ func TestOneFaultDelaysNoPageOfAnotherNode(t *testing.T) {
 		for _, fault := range singleFaults {
 			t.Run(fmt.Sprintf("%s,round trip %v", fault.name, 2*minLatency), func(t *testing.T) {
 				t.Parallel()
-				l := &latencies{}
+				l := &latencies{counts: map[string]int{}}
 				for seed := *firstSeed; seed < *firstSeed+runCount; seed++ {
 					w := newHealthyCutWorld(seed, minLatency)
 					if l.measureFault(w, fault); w.failure != nil {

@@ -12,6 +12,7 @@ type catalogValue struct {
 	catalog                         *chain.Catalog
 	version                         control.Version
 	nodeIDs, memberIDs, excludedIDs []string
+	needsInSyncMajority             bool
 }
 
 func (v *catalogValue) GetVersion() control.Version      { return v.version }
@@ -20,14 +21,13 @@ func (v *catalogValue) ListMembers() []string            { return v.memberIDs }
 func (v *catalogValue) ListExcluded() []string           { return v.excludedIDs }
 func (*catalogValue) CheckSuccessor(*catalogValue) error { return nil }
 
-func (v *catalogValue) NeedsInSyncMajority() bool {
-	return len(v.catalog.Placement.Shards[0].Replicas) < chain.QuorumRecoveryCount
-}
+func (v *catalogValue) NeedsInSyncMajority() bool { return v.needsInSyncMajority }
 
 func (w *world) addValue(catalog *chain.Catalog, excludedIDs []string) *catalogValue {
 	value := &catalogValue{
 		catalog: catalog, version: control.Version{Revision: catalog.Revision, Hash: fmt.Sprint(len(w.values))},
 		nodeIDs: listNodeIDs(catalog), memberIDs: catalog.ListRegisterMembers(), excludedIDs: excludedIDs,
+		needsInSyncMajority: 2*w.maxLostCount+1 < chain.QuorumRecoveryCount,
 	}
 	w.values[catalog] = value
 	return value

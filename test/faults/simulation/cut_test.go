@@ -82,10 +82,12 @@ func (w *world) checkCoverage(sealed *cut.Cut) {
 	w.cuts.offered = append(w.cuts.offered, sealed)
 }
 
-// addReaders returns catalog with nodes that never get a shard or a vote.
-func addReaders(catalog *chain.Catalog, ids ...string) *chain.Catalog {
+// readerIDs lists the nodes that never get a shard or a vote.
+var readerIDs = []string{"r", "s"}
+
+func addReaders(catalog *chain.Catalog) *chain.Catalog {
 	catalog = catalog.Clone()
-	for _, id := range ids {
+	for _, id := range readerIDs {
 		catalog.Aggregators = append(catalog.Aggregators, chain.Aggregator{ID: id, SyncAddress: id + ".invalid:7400"})
 	}
 	return catalog
@@ -157,11 +159,26 @@ func (w *world) injectCutFault() bool {
 	case 4:
 		w.editCatalog()
 	case 5:
-		w.changePlacement()
+		w.changeReplicas()
 	case 6:
 		a.disk.fullUntil = w.now + duration
 	}
 	return true
+}
+
+// changeReplicas is changePlacement, or a move to any three or five of six aggregators.
+func (w *world) changeReplicas() {
+	const candidateCount = 6
+	if w.findMovingShard() >= 0 || len(w.aggregators) < candidateCount+len(readerIDs) || w.maxLostCount > 1 {
+		w.changePlacement()
+		return
+	}
+	code, next := w.random.IntN(len(w.catalog.Placement.Shards)), []string{}
+	for _, index := range w.random.Perm(candidateCount)[:3+2*w.random.IntN(2)] {
+		next = append(next, w.aggregators[index].id)
+	}
+	w.recordEvent("move started", code, next)
+	w.setShard(code, chain.Shard{Replicas: w.catalog.Placement.Shards[code].Replicas, Next: next})
 }
 
 func (w *world) restartAtOnce(a *aggregator) {
@@ -237,7 +254,7 @@ func (w *world) injectShortFault() bool {
 		p := a.process
 		p.runStep(func() { p.node.HandleDamage([]chain.StoreCode{chain.StoreCode(w.random.IntN(storeCount))}) })
 	case 3:
-		w.changePlacement()
+		w.changeReplicas()
 	default:
 		duration := w.drawDuration(3 * time.Second)
 		w.slowDisk(a, w.drawDuration(900*time.Millisecond), duration)
@@ -259,7 +276,7 @@ func (w *world) accelerateClock(p *process, until time.Duration) {
 
 func newRandomCutWorld(random *rand.Rand) *world {
 	catalogs := []*chain.Catalog{getCatalogs()[3], getCatalogs()[3], buildTwoGroupCatalog(), getCatalogs()[5]}
-	w := newStoppedCutWorld(random, addReaders(catalogs[random.IntN(len(catalogs))], "r", "s"), false)
+	w := newStoppedCutWorld(random, addReaders(catalogs[random.IntN(len(catalogs))]), false)
 	w.cuts.frameTime = []time.Duration{0, 30 * time.Millisecond, 300 * time.Millisecond}[random.IntN(3)]
 	w.cuts.aimedFaultRate = []float64{0, 0.01, 0.04}[random.IntN(3)]
 	w.startProcesses()
