@@ -80,5 +80,6 @@ func (n *Node) addAckWait(r *shardReplica, isMet func(*Cut) bool, done func(isVi
 		n.calls = append(n.calls, func() { done(false) })
 	} else {
 		r.acks.waits = append(r.acks.waits, ackWait{isMet, n.GetTime() + ackTimeout, done})
+		r.view.hasChanged = true
 	}
 }

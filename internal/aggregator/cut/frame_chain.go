@@ -10,7 +10,9 @@ const (
 	// A reader fetches a frame that is fetchDelay late for a floor. The delay doubles with each fetch, up to
 	// maxFetchDoublings times, until the reader has caught up. So a slow reader soon waits for the frames under way.
 	fetchDelay        = 40 * time.Millisecond
-	maxFetchDoublings = 5
+	maxFetchDoublings = 4
+	// A full frame costs as much as a start, so maxChangeFetchCount replicas are first asked for the changes alone.
+	maxChangeFetchCount = 3
 	// longFetchDelay applies to the frame of an offer, for which no read waits, and after a fetch of a full frame.
 	longFetchDelay = time.Second
 )
@@ -85,13 +87,23 @@ func (c *frameChain) findMissingCut(status ShardStatus) (id ID, isLate bool) {
 	return ID{}, false
 }
 
-// planFetch returns the index of a replica and the fetch that is due for it, or -1. A full frame costs as much as a
-// start, so each replica is first asked for the changes.
+// getFetchDelay returns the time for which a frame must be missing before the next fetch.
+func (c *frameChain) getFetchDelay(hasLateFrame bool, roundTrip time.Duration) time.Duration {
+	switch {
+	case !hasLateFrame || c.awaitsFullFrame:
+		return longFetchDelay
+	case c.stallCount > 0:
+		return 2*fetchDelay + roundTrip
+	}
+	return fetchDelay << min(c.fetchCount, maxFetchDoublings)
+}
+
+// planFetch returns the index of a replica and the fetch that is due for it, or -1.
 func (c *frameChain) planFetch(
 	view *shardView, isResponsive func(nodeID string) bool, roundTrip, now time.Duration,
 ) (int, Fetch) {
 	var sources []int
-	delay, hasLateFrame := longFetchDelay, false
+	hasLateFrame := false
 	for index, status := range view.statuses {
 		if id, isLate := c.findMissingCut(status); id != (ID{}) && isResponsive(view.replicaIDs[index]) {
 			sources, hasLateFrame = append(sources, index), hasLateFrame || isLate
@@ -99,16 +111,14 @@ func (c *frameChain) planFetch(
 	}
 	if !hasLateFrame {
 		c.fetchCount = 0
-	} else if !c.awaitsFullFrame {
-		delay = fetchDelay<<min(c.fetchCount, maxFetchDoublings) + time.Duration(min(c.stallCount, 1))*roundTrip
 	}
 	c.missing.update(len(sources) > 0, now)
-	if !c.missing.hasLasted(delay, now) {
+	if !c.missing.hasLasted(c.getFetchDelay(hasLateFrame, roundTrip), now) {
 		return -1, Fetch{}
 	}
 	source := sources[c.stallCount%len(sources)]
 	target, _ := c.findMissingCut(view.statuses[source])
-	c.awaitsFullFrame = c.applied == noCut || c.stallCount >= len(sources)
+	c.awaitsFullFrame = c.applied == noCut || c.stallCount >= min(len(sources), maxChangeFetchCount)
 	c.fetchCount, c.stallCount, c.missing.startedAt = c.fetchCount+1, c.stallCount+1, now
 	return source, Fetch{Shard: view.code, Base: c.applied.ID, Target: target, AllowsFull: c.awaitsFullFrame}
 }

@@ -1,7 +1,6 @@
 package cut
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -30,8 +29,9 @@ type Node struct {
 
 	status                 *Status
 	lastProbe, lastRequest ID
-	probedAt               time.Duration
+	probedAt, nextTickAt   time.Duration
 	rounds                 []*round
+	judgments              []judgment // The workspace of finishReads, indexed like shards.
 	// calls holds the done functions that the present Flush ends with, so that they may call the Node.
 	calls []func()
 }
@@ -193,6 +193,7 @@ func (n *Node) handleRequests(readerID string, message *Message) {
 	for _, receipt := range message.Receipts {
 		if r := n.getReplica(receipt.Shard); r != nil && r.publisher != nil {
 			r.publisher.recordReceipt(readerID, receipt.Cut)
+			r.view.hasChanged = true
 		}
 	}
 	for _, fetch := range message.Fetches {
@@ -208,6 +209,7 @@ func (n *Node) HandleFrame(frame *Frame) {
 		sh := n.shards[frame.Cut.Shard]
 		sh.recordConfirmation(frame.Base)
 		sh.frames.stageFrame(frame, n.MaxStagedBytes)
+		sh.hasChanged = true
 	}
 }
 
@@ -215,14 +217,29 @@ func (n *Node) HandleFrame(frame *Frame) {
 // owner calls it between two calls of the Replica's Flush: the first ends barriers, and the second starts them.
 func (n *Node) Flush() {
 	now := n.GetTime()
+	isTick := now >= n.nextTickAt
+	if isTick {
+		n.nextTickAt = now + TickInterval
+	}
+	hasVisitedReplica := false
 	for _, sh := range n.shards {
+		if sh.replica != nil {
+			sh.replica.readState()
+		}
+		if !isTick && !sh.hasChanged {
+			continue
+		}
+		sh.hasChanged = false
 		n.advanceReader(sh, now) // Its receipt can complete this node's offer.
 		if sh.replica != nil {
 			sh.replica.advance(now)
 			n.advanceReader(sh, now)
+			hasVisitedReplica = true
 		}
 	}
-	n.updateStatus()
+	if hasVisitedReplica || !n.isSamePlacement(n.status) {
+		n.updateStatus()
+	}
 	n.queueProbes(now)
 	n.rounds = slices.DeleteFunc(n.rounds, func(r *round) bool { return n.finishReads(r, now) })
 	for _, p := range n.peers {
@@ -261,15 +278,19 @@ func (n *Node) advanceReader(sh *shard, now time.Duration) {
 
 // updateStatus replaces Node.status if it has changed.
 func (n *Node) updateStatus() {
+	isOutdated := func(sh *shard) bool {
+		return sh.replica != nil && !sh.statuses[sh.replica.selfIndex].isEqual(n.status.Shards[sh.code])
+	}
+	if n.isSamePlacement(n.status) && !slices.ContainsFunc(n.shards, isOutdated) {
+		return
+	}
 	shards := map[chain.ShardCode]ShardStatus{}
 	for _, sh := range n.shards {
 		if sh.replica != nil {
 			shards[sh.code] = sh.statuses[sh.replica.selfIndex]
 		}
 	}
-	if n.status.CatalogDigest != n.catalogDigest || !maps.EqualFunc(shards, n.status.Shards, ShardStatus.isEqual) {
-		n.status = &Status{ID{n.status.ID.Incarnation, n.status.ID.Sequence + 1}, n.catalogDigest, maps.Clone(shards)}
-	}
+	n.status = &Status{ID{n.status.ID.Incarnation, n.status.ID.Sequence + 1}, n.catalogDigest, shards}
 }
 
 // queueProbes numbers all probes by one counter, so "sent after this read began" needs no clock.

@@ -41,10 +41,12 @@ func (v Verdict) GetStore(code chain.StoreCode) StoreState {
 type round struct {
 	// minProbeID is the first probe sent after the reads began.
 	minProbeID uint64
-	// firstReplies has each node's earliest reply, whose floor is the lowest. lastReplies serves if no cut ever covers that
-	// one, as after a restart.
+	// firstReplies has each node's earliest reply, whose floor is the lowest. lastReplies serves if no cut ever covers
+	// that one, as after a restart.
 	firstReplies, lastReplies map[string]*Status
 	reads                     []read
+	// awaitedShard is checked first, since many rounds wait for one shard while that lacks a quorum.
+	awaitedShard chain.ShardCode
 }
 
 type read struct {
@@ -71,6 +73,8 @@ type judgment struct {
 	Verdict
 	// expectsQuorum means that a later cut or catalog can make every store available.
 	expectsQuorum bool
+	// isKnown is false for a shard without stores, which has no cut.
+	isKnown bool
 }
 
 func (j judgment) isFinal() bool { return j.Cut != nil && len(j.unready) == 0 }
@@ -102,7 +106,7 @@ func (r *round) judgeShard(view *shardView, applied *Cut, isSamePlacement func(*
 			unreadyHolders[code] |= 1 << index
 		}
 	}
-	var j judgment
+	j := judgment{isKnown: true}
 	for code, holders := range unreadyHolders {
 		if !view.isQuorum(counted &^ holders) {
 			j.unready = append(j.unready, code)
@@ -128,23 +132,27 @@ func (n *Node) StartRead(shards []chain.ShardCode, done func([]Verdict)) {
 
 // finishReads queues the calls of the reads of r that can end, and reports whether none is left.
 func (n *Node) finishReads(r *round, now time.Duration) bool {
-	judgments := map[chain.ShardCode]judgment{}
-	getJudgment := func(code chain.ShardCode) judgment {
-		j, isKnown := judgments[code]
-		if sh := n.shards[code]; !isKnown && sh.hasStores {
-			j = r.judgeShard(&sh.shardView, sh.frames.applied, n.isSamePlacement)
-			judgments[code] = j
+	n.judgments = append(n.judgments[:0], make([]judgment, len(n.shards))...)
+	getJudgment := func(code chain.ShardCode) *judgment {
+		j, sh := &n.judgments[code], n.shards[code]
+		if !j.isKnown && sh.hasStores {
+			*j = r.judgeShard(&sh.shardView, sh.frames.applied, n.isSamePlacement)
 		}
 		return j
 	}
 	quorumTimeout := noQuorumTimeout + n.GetRoundTrip()
 	r.reads = slices.DeleteFunc(r.reads, func(pending read) bool {
 		age := now - pending.startedAt
-		for _, code := range pending.shards {
+		isAwaited := func(code chain.ShardCode) bool {
 			j := getJudgment(code)
-			if n.shards[code].hasStores && !j.isFinal() && age < readTimeout && (j.expectsQuorum || age < quorumTimeout) {
-				return false
-			}
+			return j.isKnown && !j.isFinal() && age < readTimeout && (j.expectsQuorum || age < quorumTimeout)
+		}
+		if slices.Contains(pending.shards, r.awaitedShard) && isAwaited(r.awaitedShard) {
+			return false
+		}
+		if index := slices.IndexFunc(pending.shards, isAwaited); index >= 0 {
+			r.awaitedShard = pending.shards[index]
+			return false
 		}
 		verdicts := make([]Verdict, len(pending.shards))
 		for index, code := range pending.shards {

@@ -18,7 +18,7 @@ type shardReplica struct {
 	selfIndex int
 
 	state ShardState
-	// expectsIncarnation means that a new placement, which has set the floor, explains the next change of state.Incarnation.
+	// expectsIncarnation means that the next state.Incarnation is that of a placement, which has set the floor.
 	expectsIncarnation bool
 	// committed caches Replica.ListStoreStates. It is nil after a change.
 	committed []StoreState
@@ -63,7 +63,7 @@ func (r *shardReplica) getCommitted() []StoreState {
 func (r *shardReplica) readState() {
 	state := r.node.Replica.GetShardState(r.view.code)
 	if state != r.state {
-		r.committed, r.areStatesTracked = nil, false
+		r.committed, r.areStatesTracked, r.view.hasChanged = nil, false, true
 	}
 	if state.Incarnation != r.state.Incarnation {
 		if !r.expectsIncarnation {
@@ -98,7 +98,6 @@ func (r *shardReplica) recordOwnStatus() {
 
 // advance takes every step that the replica's state and the statuses allow.
 func (r *shardReplica) advance(now time.Duration) {
-	r.readState()
 	r.followReplicas(now)
 	r.advanceOffer(now)
 	r.recordOwnStatus()
@@ -155,7 +154,7 @@ func (r *shardReplica) publishNextCut() {
 	}
 	c.publication = publicationStarted
 	r.node.Host.PublishCut(c.Cut, func(isExact bool) {
-		c.publication = publicationFailed
+		c.publication, r.view.hasChanged = publicationFailed, true
 		if isExact && r.node.shards[r.view.code].replica != r {
 			r.node.Host.ReleaseCut(c.Cut)
 		} else if isExact {
@@ -245,7 +244,7 @@ func (r *shardReplica) startBarrier(awaitedIDs []ID) {
 	n, s, shards := r.node, r.sealer, []chain.ShardCode{r.view.code}
 	s.isInBarrier = true
 	n.Replica.StartBarrier(n.catalog.Placement.Number, shards, func(unavailable []chain.StoreCode, err error) {
-		s.isInBarrier = false
+		s.isInBarrier, r.view.hasChanged = false, true
 		if err == nil { // An error comes with a new placement, and so with a new sealer.
 			s.recordBarrier(knownIDs, n.Replica.ListStoreStates(r.view.code), unavailable)
 		}

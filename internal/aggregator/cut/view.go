@@ -7,7 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// maxTallyCount bounds the cuts whose confirmation a node remembers. The statuses repeat the latest one.
+// maxTallyCount bounds the cuts whose confirmation a node remembers.
 const maxTallyCount = 128
 
 // shardView is what a node knows of one shard's replicas under its placement.
@@ -22,6 +22,8 @@ type shardView struct {
 	// statuses is indexed like replicaIDs. Floor is nil for a replica that has not reported.
 	statuses []ShardStatus
 	tallies  []tally
+	// hasChanged makes the next Flush visit the shard, which otherwise happens once in TickInterval.
+	hasChanged bool
 }
 
 type tally struct {
@@ -32,7 +34,7 @@ type tally struct {
 
 // setPlacement discards the statuses and the incomplete tallies.
 func (v *shardView) setPlacement(placed chain.Shard) {
-	v.replicaIDs = placed.ListMembers()
+	v.replicaIDs, v.hasChanged = placed.ListMembers(), true
 	v.statuses = make([]ShardStatus, len(v.replicaIDs))
 	v.quorums.Current = v.selectReplicas(func(i int) bool { return slices.Contains(placed.Replicas, v.replicaIDs[i]) })
 	finalIDs := placed.GetFinalReplicas()
@@ -58,7 +60,10 @@ func (v *shardView) selectCovered(stamp *Stamp) quorum.Set {
 
 // recordStatus takes a status that the replica at index has sent under this placement.
 func (v *shardView) recordStatus(index int, status ShardStatus) {
-	v.statuses[index] = status
+	if status.isEqual(v.statuses[index]) {
+		return
+	}
+	v.statuses[index], v.hasChanged = status, true
 	v.recordConfirmation(getID(status.Confirmed))
 	if status.IsCounted && status.Floor.isCut() {
 		t := v.getTally(status.Floor.ID)
@@ -93,7 +98,8 @@ func (v *shardView) getTally(id ID) *tally {
 
 func (v *shardView) isConfirmed(id ID) bool {
 	t := v.findTally(id)
-	return t != nil && t.isConfirmed
+	return t != nil && t.isConfirmed ||
+		slices.ContainsFunc(v.statuses, func(status ShardStatus) bool { return getID(status.Confirmed) == id })
 }
 
 // isSuccessor reports whether a node should leave current for the confirmed cut next. After many sealers, next may no
@@ -104,7 +110,8 @@ func (v *shardView) isSuccessor(next, current *Cut) bool {
 }
 
 // listRequiredIDs returns the ids that a cut must cover for every replica to follow it.
-func (v *shardView) listRequiredIDs() (ids []ID) {
+func (v *shardView) listRequiredIDs() []ID {
+	ids := make([]ID, 0, 3*len(v.statuses))
 	for _, status := range v.statuses {
 		if status.Floor != nil {
 			ids = append(ids, status.Floor.ID, getID(status.Confirmed))

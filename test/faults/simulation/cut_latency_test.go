@@ -30,6 +30,10 @@ func restartNode(w *world, a *aggregator) {
 	w.schedule(600*time.Millisecond, a.startProcess)
 }
 
+func restartInTurn(w *world, a *aggregator) {
+	w.schedule(time.Duration(slices.Index(w.aggregators, a))*1200*time.Millisecond, func() { restartNode(w, a) })
+}
+
 func slowFrames(_ *world, a *aggregator) { a.frameDelay = 2 * time.Second }
 
 func slowLinks(w *world, a *aggregator) { w.sendDelays[a.id] = 400 * time.Millisecond }
@@ -49,14 +53,7 @@ var singleFaults = []singleFault{
 	{"reader paused", []string{"r"}, pauseNode},
 	{"reader with slow frames", []string{"r"}, slowFrames},
 	{"reader with slow links", []string{"r"}, slowLinks},
-	{"MOVE", []string{"r"}, func(w *world, _ *aggregator) { w.startMove(0, 1) }},
-	{"ROLL", []string{"a", "b"}, func(w *world, a *aggregator) {
-		d := time.Duration(0)
-		if a.id == w.mapToRole("b") {
-			d = 1200 * time.Millisecond
-		}
-		w.schedule(d, func() { restartNode(w, a) })
-	}},
+	{"sealer and replica restarted in turn", []string{"a", "b"}, restartInTurn},
 	{"a third of the nodes killed", []string{"a", "d", "r"}, killNode},
 }
 
@@ -85,11 +82,11 @@ func newHealthyCutWorld(seed uint64, minLatency time.Duration) *world {
 	w := newStoppedCutWorld(rand.New(rand.NewPCG(seed, 24)), addReaders(buildTwoGroupCatalog()), true)
 	w.minLatency, w.tickInterval, w.cuts.frameTime = minLatency, 8*time.Millisecond, 30*time.Millisecond
 	w.sendDelays = map[string]time.Duration{}
-	for w.startProcesses(); w.now < time.Second; w.runUntil(w.now + 100*time.Millisecond) {
-		for _, g := range w.gateways {
-			g.connectTo(w.listReplicas(w.catalog.Stores[g.store].Shard)[2])
-		}
+	w.startProcesses()
+	for _, g := range w.gateways {
+		g.connectTo(w.listReplicas(w.catalog.Stores[g.store].Shard)[2])
 	}
+	w.runUntil(time.Second)
 	w.runUntilConverged()
 	return w
 }
@@ -140,6 +137,12 @@ func (l *latencies) measureFault(w *world, fault singleFault) {
 	}
 }
 
+// A move changes the placement twice, and a read waits until its node and a quorum agree on it.
+func TestMoveLeavesNoPagePartial(t *testing.T) {
+	startMove := func(w *world, _ *aggregator) { w.startMove(0, 1) }
+	runFault(t, singleFault{"move", []string{"r"}, startMove}, 4)
+}
+
 // mapToRole exchanges the first replica of each shard with its sealer.
 func (w *world) mapToRole(id string) string {
 	for code, sealerID := range w.cuts.sealerIDs {
@@ -155,26 +158,32 @@ func (w *world) mapToRole(id string) string {
 
 // The times are simulated, so they do not depend on the machine. -v prints them, and -seed-count takes more samples.
 func TestOneFaultDelaysNoPageOfAnotherNode(t *testing.T) {
+	for _, fault := range singleFaults {
+		runFault(t, fault, 1)
+	}
+}
+
+// runFault requires whole pages within roundTripCount round trips and maxAddedWait, in one site and across sites.
+func runFault(t *testing.T, fault singleFault, roundTripCount time.Duration) {
 	runCount := *seedCount
 	if runCount == defaultSeedCount {
 		runCount = 1
 	}
-	for _, minLatency := range []time.Duration{0, 25 * time.Millisecond} {
-		for _, fault := range singleFaults {
-			t.Run(fmt.Sprintf("%s,round trip %v", fault.name, 2*minLatency), func(t *testing.T) {
-				t.Parallel()
-				l := &latencies{counts: map[string]int{}}
-				for seed := *firstSeed; seed < *firstSeed+runCount; seed++ {
-					w := newHealthyCutWorld(seed, minLatency)
-					if l.measureFault(w, fault); w.failure != nil {
-						t.Fatalf("seed %d: %v", seed, w.failure)
-					}
+	for _, roundTrip := range []time.Duration{0, 50 * time.Millisecond} {
+		t.Run(fmt.Sprintf("%s,round trip %v", fault.name, roundTrip), func(t *testing.T) {
+			t.Parallel()
+			l := &latencies{counts: map[string]int{}}
+			for seed := *firstSeed; seed < *firstSeed+runCount; seed++ {
+				w := newHealthyCutWorld(seed, roundTrip/2)
+				l.measureFault(w, fault)
+				if w.failure != nil {
+					t.Fatalf("seed %d: %v", seed, w.failure)
 				}
-				t.Log(l)
-				if slices.Max(l.waits) > 2*minLatency+maxAddedWait || l.partialCount > 0 {
-					t.Errorf("expected whole pages within a round trip and %v", maxAddedWait)
-				}
-			})
-		}
+			}
+			t.Log(l)
+			if limit := roundTripCount*roundTrip + maxAddedWait; slices.Max(l.waits) > limit || l.partialCount > 0 {
+				t.Errorf("expected whole pages within %v", limit)
+			}
+		})
 	}
 }

@@ -67,7 +67,10 @@ var plantedCutBugs = []plantedCutBug{
 	},
 	{"a floor takes any cut", busySeedTest, "floor.go", "stamp.Covers(f.stamp.ID)", "stamp.isCut()"},
 	{"a frame is applied to another base", busySeedTest, "frame_chain.go", "frame.Base == c.applied.ID", "true"},
-	{"a sealer outlasts damage", busySeedTest, "shard_replica.go", "state.Incarnation != r.state.Incarnation", "r.sealer == nil"},
+	{
+		"a sealer outlasts damage", busySeedTest, "shard_replica.go", "state.Incarnation != r.state.Incarnation",
+		"r.sealer == nil",
+	},
 	{
 		"a status of another placement counts", "TestReaderOfAnOldPlacementAnswersNoOldCut", "node.go",
 		"status.CatalogDigest == n.catalogDigest", "true",
@@ -75,7 +78,8 @@ var plantedCutBugs = []plantedCutBug{
 	{"a move needs only the old floors", faultSeedTest, "view.go", "placed.GetFinalReplicas()", "placed.Replicas"},
 }
 
-func buildPlantedCutBugs(t *testing.T) (binaryPath string) {
+// buildPlantedCutBugs returns the path of the test binary.
+func buildPlantedCutBugs(t *testing.T) string {
 	t.Helper()
 	directory, sources := t.TempDir(), map[string]string{"planted.go": bugSwitchSource}
 	packageDirectory, err := filepath.Abs("../../../internal/aggregator/cut")
@@ -104,7 +108,7 @@ func buildPlantedCutBugs(t *testing.T) (binaryPath string) {
 			t.Fatal(err)
 		}
 	}
-	binaryPath = filepath.Join(directory, "simulation.test")
+	binaryPath := filepath.Join(directory, "simulation.test")
 	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-o", binaryPath,
 		"-overlay", filepath.Join(directory, "overlay.json"), ".").CombinedOutput()
 	if err != nil {

@@ -36,8 +36,10 @@ func (w *world) requireAvailableStores(id string, expected ...chain.StoreCode) {
 // requireAckWithin releases a version of store 0.
 func (w *world) requireAckWithin(timeout time.Duration) {
 	g, deadline := w.gateways[0], w.now+timeout
-	for w.runScript("release g0"); w.failure == nil && g.source.GetAckedVersion() < g.source.GetSummary().Version; {
-		if w.runUntil(w.events[0].time); w.now > deadline {
+	w.runScript("release g0")
+	for w.failure == nil && g.source.GetAckedVersion() < g.source.GetSummary().Version {
+		w.runUntil(w.events[0].time)
+		if w.now > deadline {
 			w.reportFailure("version %d has no ack within %v", g.source.GetSummary().Version, timeout)
 		}
 	}
