@@ -187,14 +187,18 @@ func (r *shardReplica) getRank(index int) int {
 func (r *shardReplica) describeRivals(now time.Duration) (description rivals) {
 	hasBase := r.view.statuses[r.selfIndex].HasBase
 	for index, id := range r.view.replicaIDs {
-		if index == r.selfIndex || r.view.statuses[index].Floor == nil || !r.node.isResponsive(id) {
+		status := r.view.statuses[index]
+		if index == r.selfIndex || !r.node.isResponsive(id) {
+			continue
+		}
+		description.lacksBase = description.lacksBase || !hasBase && (status.HasBase || status.Floor == nil)
+		if status.Floor == nil {
 			continue
 		}
 		rank, isOffering := r.getRank(index), r.hasFreshOffer(index, now)
 		if rank < r.getRank(r.selfIndex) {
 			description.precedingCount++
 		}
-		description.lacksBase = description.lacksBase || r.view.statuses[index].HasBase && !hasBase
 		if rank < 0 {
 			description.hasIncumbent, description.isIncumbentOffering = true, isOffering
 		} else if isOffering {

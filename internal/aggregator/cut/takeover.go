@@ -46,7 +46,7 @@ type rivals struct {
 	// precedingCount counts those that rank before this replica. The sealer of the confirmed cut, the incumbent, is first.
 	precedingCount int
 	hasIncumbent   bool
-	// lacksBase means that one of them has published the confirmed cut, and this replica has not.
+	// lacksBase means that this replica has not published the confirmed cut, and one of them has or may have.
 	lacksBase bool
 	// Each of these means an offer that is younger than offerTimeout.
 	isIncumbentOffering, isOtherOffering bool

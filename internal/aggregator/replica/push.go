@@ -62,8 +62,7 @@ func (n *Node) advancePush(s *store, r *request) {
 		n.refuseRequest(r.session, wire.Refusal_SUPERSEDED, fmt.Sprintf("epoch %d was not granted over the restored state",
 			head.Epoch))
 	case s.holdsBackup() && crdt.IsOtherHistory(s.summary, delta.Summary):
-		n.refuseRequest(r.session, wire.Refusal_UNAVAILABLE,
-			"the restored backup has earlier days than this gateway; upgrade the gateway, which then adopts them")
+		n.refuseRequest(r.session, wire.Refusal_UNAVAILABLE, "the restored backup has earlier days than this gateway")
 	case order != nil:
 		// Otherwise anti-entropy closes the gap.
 		if s.selectAhead()&n.selectResponsive(s.shard) == 0 || n.isRepairOverdue(s) {
