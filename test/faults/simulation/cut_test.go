@@ -252,7 +252,7 @@ func (w *world) injectShortFault() bool {
 	case 2:
 		w.recordEvent("store reset", a.id) // As after damage, but it takes no copy from a peer.
 		p := a.process
-		p.runStep(func() { p.node.HandleDamage([]chain.StoreCode{chain.StoreCode(w.random.IntN(storeCount))}) })
+		p.runStep(func() { p.handleDamage([]chain.StoreCode{chain.StoreCode(w.random.IntN(storeCount))}) })
 	case 3:
 		w.changeReplicas()
 	default:
