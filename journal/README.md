@@ -99,6 +99,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Recovery from a quorum, with five replicas](decisions/quorum-recovery.md)
 - [Resuming large transfers](decisions/resumable-transfers.md)
 - [Leaving a slow node](decisions/slow-nodes.md)
+- [One slow disk](decisions/slow-disks.md)
 - [Stall timeouts and send buffers](decisions/stall-timeouts-and-send-buffers.md)
 - [What an announcement or a partial version may build on](decisions/base-of-reserved-versions.md)
 - [A shard changes owners only by a copy](decisions/shard-handover.md)

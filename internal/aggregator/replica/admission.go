@@ -24,7 +24,9 @@ const (
 	maxLiveDayCount, maxLiveBreakdownCellCount = 8, 32
 	// pushOverheadBytes is the fixed work and memory of a push, as the bytes of cells that cost the same.
 	pushOverheadBytes = 1 << 10
-	// maxWindowBytes bounds the other reasons to widen a window.
+	// syncStepDuration is about the CPU time of minWindowBytes. A disk that syncs in half of it needs no wider window.
+	syncStepDuration = 4 * TickInterval
+	// maxWindowBytes bounds the reasons to widen a window.
 	maxWindowBytes = 4 << 20
 	// A gateway that finds the queue full retries after one to two times retryDelay, about the time to drain it.
 	retryDelay = 2 * time.Second
@@ -39,8 +41,8 @@ type pushQueue struct {
 	// changes few shards, and their stores share its snapshots and sums. See journal/decisions/storm-cost.md.
 	sweep, arrivals             []*request
 	waitingBytes, admittedBytes int
-	// distantWindowBytes is the window that the distance to a quorum calls for, as far as it has opened.
-	distantWindowBytes int
+	// latencyWindowBytes is the window that a distant quorum or a slow disk calls for, as far as it has opened.
+	latencyWindowBytes int
 }
 
 type admissionState int
@@ -97,23 +99,29 @@ func (n *Node) queuePush(r *request) {
 // neither delays the stores that are current nor starves.
 func (n *Node) admitPushes() {
 	live, backlog := &n.pushQueues[share.Live], &n.pushQueues[share.Backlog]
-	n.fillWindow(share.Live, max(minWindowBytes, getLiveWindowBytes(live.waitingBytes), live.distantWindowBytes))
+	n.fillWindow(share.Live, max(minWindowBytes, getLiveWindowBytes(live.waitingBytes), live.latencyWindowBytes))
 	if live.waitingBytes > 0 {
 		n.fillWindow(share.Backlog, 1)
 	} else {
-		n.fillWindow(share.Backlog, max(minWindowBytes, backlog.distantWindowBytes))
+		n.fillWindow(share.Backlog, max(minWindowBytes, backlog.latencyWindowBytes))
 	}
 }
 
-// widenWindows runs at each tick. A push stays in the window for two round trips, so the window holds minWindowBytes
-// for each tick of that time. It opens at the same rate: a burst would delay the probes behind it, and the acks would
-// repeat it in each round. See journal/decisions/sites.md.
+// widenWindows runs at each tick. A push stays in the window for two round trips or two syncs, so the window holds
+// minWindowBytes for each step of that time. It opens at the same rate: a burst would delay the probes behind it, and
+// the acks would repeat it in each round. See journal/decisions/sites.md and journal/decisions/slow-disks.md.
 func (n *Node) widenWindows() {
+	syncDuration := n.syncs.GetDelay(n.GetTime())
 	for class := range n.pushQueues {
 		queue := &n.pushQueues[class]
-		stepCount := 1 + int(2*n.quorumRoundTrip/TickInterval)
-		queue.distantWindowBytes = min(stepCount*minWindowBytes, queue.admittedBytes+minWindowBytes, maxWindowBytes)
+		queue.latencyWindowBytes = max(queue.computeWindowBytes(n.quorumRoundTrip, TickInterval),
+			queue.computeWindowBytes(syncDuration, syncStepDuration))
 	}
+}
+
+func (q *pushQueue) computeWindowBytes(latency, stepDuration time.Duration) int {
+	stepCount, tickCount := 1+int(2*latency/stepDuration), int(stepDuration/TickInterval)
+	return min(stepCount*minWindowBytes, q.admittedBytes+minWindowBytes/tickCount, maxWindowBytes)
 }
 
 // getLiveWindowBytes widens the window for a long queue. On busy cores a round of replication takes far longer

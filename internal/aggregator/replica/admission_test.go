@@ -3,10 +3,12 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/share"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -62,6 +64,37 @@ func TestOnlyTheLatestHourIsLive(t *testing.T) {
 		}
 		if class := (&Node{}).classifyPush(r); class != test.expected {
 			t.Errorf("%s has the class %d, expected %d", name, class, test.expected)
+		}
+	}
+}
+
+func TestSlowDiskWidensTheWindow(t *testing.T) {
+	const storeCount = 2000
+	for syncDuration, maxSyncCount := range map[time.Duration]int{TickInterval: 15, 50 * TickInterval: 3} {
+		s := newStalledNode(storeCount)
+		for store := range chain.StoreCode(storeCount) {
+			s.sendPush(store, nil)
+		}
+		syncCount := 0
+		for finishedCount := 0; finishedCount < storeCount && syncCount <= maxSyncCount; syncCount++ {
+			for range syncDuration / TickInterval {
+				s.now += TickInterval
+				s.node.widenWindows()
+				s.node.Flush()
+			}
+			batch := s.operations[finishedCount:]
+			if syncDuration == TickInterval && len(batch)*pushOverheadBytes > minWindowBytes {
+				t.Fatalf("a fast disk has %d pushes in its window, expected only minWindowBytes", len(batch))
+			}
+			s.node.RecordSync(syncDuration)
+			for _, finish := range batch {
+				finish(crdt.ErrInvalid) // A refusal frees the window without a publication.
+			}
+			finishedCount += len(batch)
+			s.node.Flush()
+		}
+		if syncCount > maxSyncCount {
+			t.Errorf("%d pushes took over %d syncs of %s", storeCount, maxSyncCount, syncDuration)
 		}
 	}
 }

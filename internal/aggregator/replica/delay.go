@@ -9,9 +9,10 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 )
 
-// Each replica measures its delay, the time that it needs to hear from a quorum, and reports that in its statuses. It
-// then judges itself, by the others' last reports: a verdict of theirs would have to cross the link that is slow.
-// These rules affect only latency. See journal/decisions/slow-nodes.md and journal/decisions/sites.md.
+// Each replica measures its delay, the time that it needs to hear from a quorum or to sync its disk, and reports that
+// in its statuses. It then judges itself, by the others' last reports: a verdict of theirs would have to cross the link
+// that is slow. These rules affect only latency.
+// See journal/decisions/slow-nodes.md and journal/decisions/sites.md.
 const (
 	// delayCheckInterval is the period of updateDelay.
 	delayCheckInterval = 3 * TickInterval
@@ -27,6 +28,7 @@ const (
 // delayState holds the results of the last updateDelay.
 type delayState struct {
 	detector       latency.Detector
+	syncs          latency.Syncs
 	delayCheckedAt time.Duration
 	// quorumRoundTrip is the distance to the nearest responsive quorum, without queues, for the shard with the longest.
 	quorumRoundTrip time.Duration
@@ -76,9 +78,12 @@ func (n *Node) updateDelay(now time.Duration) {
 			return p.probes.GetMinRoundTrip()
 		}))
 	}
-	n.detector.AddSample(delay, now)
+	n.detector.AddSample(max(delay, n.syncs.GetDelay(now)), now)
 	n.detector.CompareDelay(otherDelay, otherDelay != unknownDelay && len(n.heldShards) > 0, now)
 }
+
+// RecordSync reports the duration of the sync that ends a group of Disk.Apply and Disk.SavePromise calls.
+func (n *Node) RecordSync(duration time.Duration) { n.syncs.AddSync(duration, n.GetTime()) }
 
 // IsSlow reports whether another aggregator would probably answer a query much sooner.
 func (n *Node) IsSlow() bool {

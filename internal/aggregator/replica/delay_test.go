@@ -79,3 +79,30 @@ func TestSlowReplicaRedirectsAStoreOnceAndRecovers(t *testing.T) {
 		t.Error("the replica is still slow 2 s after its links have recovered")
 	}
 }
+
+func TestOnlyADiskThatStaysSlowerThanThePeersMarksTheReplica(t *testing.T) {
+	const slow, fast = 50 * TickInterval, TickInterval
+	for name, test := range map[string]struct {
+		syncDurations []time.Duration
+		peerDelay     time.Duration
+		isSlow        bool
+	}{
+		"one slow disk":      {[]time.Duration{slow, slow, slow}, fast, true},
+		"single stalls":      {[]time.Duration{fast, 5 * slow, fast, slow}, fast, false},
+		"equally slow disks": {[]time.Duration{slow, slow, slow}, slow, false},
+	} {
+		f, wasSlow := newDistantFixture(TickInterval, test.peerDelay), false
+		for _, duration := range test.syncDurations {
+			f.node.RecordSync(duration)
+			f.runFor(slow)
+			wasSlow = wasSlow || f.node.IsSlow()
+		}
+		if isConfirmed := f.node.detector.IsConfirmedSlow(f.now); wasSlow != test.isSlow || isConfirmed != test.isSlow {
+			t.Errorf("%s: wasSlow=%t and isConfirmed=%t, expected %t", name, wasSlow, isConfirmed, test.isSlow)
+		}
+		f.runFor(3 * time.Second)
+		if f.node.IsSlow() {
+			t.Errorf("%s: the replica is still slow 3 s after its last sync", name)
+		}
+	}
+}
