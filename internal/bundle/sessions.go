@@ -1,6 +1,9 @@
 package bundle
 
-import "crypto/tls"
+import (
+	"crypto/tls"
+	"fmt"
+)
 
 // syncKeyExchange is post-quantum like Go's default, X25519MLKEM768, and costs an aggregator less: Go has assembly for
 // P-256. See journal/decisions/ingest-cost.md.
@@ -23,18 +26,20 @@ func (c sessionCache) Get(string) (*tls.ClientSessionState, bool) { return c.ses
 
 func (c sessionCache) Put(_ string, session *tls.ClientSessionState) { c.sessions.Put(c.key, session) }
 
-// maxTicketBytes leaves room in the 65,535 bytes that TLS has for the extensions of a hello.
-const maxTicketBytes = 48 << 10
+// ResumptionKeyExchange gives a resumed session forward secrecy. Its secrecy against a quantum computer comes from the
+// session's secret, which checkKeyExchange makes descend from ML-KEM. See journal/decisions/resumption.md.
+const ResumptionKeyExchange = tls.CurveP256
 
-// limitTicketSize makes a server send a ticket that resumes nothing in place of one over maxTicketBytes, which would
-// fail the handshake. A ticket holds the client's issuer twice, and crypto/tls has no way to send none.
-func limitTicketSize(config *tls.Config) {
-	config.UnwrapSession = config.DecryptTicket // A clone of config has other ticket keys.
-	config.WrapSession = func(connection tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
-		ticket, err := config.EncryptTicket(connection, session)
-		if len(ticket) > maxTicketBytes {
-			return []byte{0}, nil
-		}
-		return ticket, err
+// RequireHybridKeyExchange makes a gateway's connection use ML-KEM even if it resumes a session. The secret of its new
+// ticket then does not follow from a stolen earlier one.
+func RequireHybridKeyExchange(config *tls.Config) {
+	config.CurvePreferences = []tls.CurveID{syncKeyExchange}
+}
+
+// checkKeyExchange refuses a full handshake without ML-KEM. crypto/tls calls it at both ends before a ticket exists.
+func checkKeyExchange(state tls.ConnectionState) error {
+	if state.DidResume || state.CurveID == syncKeyExchange || state.CurveID == tls.X25519MLKEM768 {
+		return nil
 	}
+	return fmt.Errorf("the full handshake has the key exchange %s; expected %s", state.CurveID, syncKeyExchange)
 }

@@ -49,6 +49,25 @@ func TestResumedSessionKeepsEveryCheck(t *testing.T) {
 	expectError(t, err, "expired")
 }
 
+func TestEachEndRefusesAFullHandshakeWithoutMLKEM(t *testing.T) {
+	path := createChain(t)
+	for _, isClientChecking := range []bool{false, true} {
+		server := mustLoad(t, path, "aggregators/agg-0").BuildSyncServerTLS()
+		client := mustLoad(t, path, "stores/S1").BuildGatewayTLS("agg-0", nil)
+		server.CurvePreferences = []tls.CurveID{ResumptionKeyExchange}
+		if isClientChecking {
+			server.VerifyConnection = nil
+		} else {
+			client.VerifyConnection = nil
+		}
+		_, err := runHandshake(t, server, client)
+		expectError(t, err, "has the key exchange CurveP256")
+		if _, hasTicket := client.ClientSessionCache.Get(""); hasTicket {
+			t.Errorf("with isClientChecking=%t, the refused handshake has issued a ticket", isClientChecking)
+		}
+	}
+}
+
 // idleTimer sums the time that a connection's owner waits for the other side.
 type idleTimer struct {
 	net.Conn
@@ -69,6 +88,7 @@ func BenchmarkHandshake(b *testing.B) {
 				server := mustLoad(b, path, "aggregators/agg-0").BuildSyncServerTLS()
 				client := mustLoad(b, path, "stores/S1").BuildGatewayTLS("agg-0", nil)
 				server.SessionTicketsDisabled, client.CurvePreferences = !shouldResume, []tls.CurveID{curve}
+				server.VerifyConnection, client.VerifyConnection = nil, nil // The first handshake is a full one.
 				listener := bufconn.Listen(64 << 10)
 				var durations []time.Duration
 				for b.Loop() {

@@ -14,14 +14,16 @@ import (
 // BuildSyncServerTLS returns the configuration of an aggregator's sync listener. It admits any unexpired certificate
 // of the chain; the caller checks the peer's ParseIdentity against its current catalog.
 func (b *Bundle) BuildSyncServerTLS() *tls.Config {
-	config := &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		GetCertificate: b.getServerCertificate,
-		ClientAuth:     tls.RequireAndVerifyClientCert,
-		ClientCAs:      b.roots,
+	sessions := newSessionTable()
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		GetCertificate:   b.getServerCertificate,
+		ClientAuth:       tls.RequireAndVerifyClientCert,
+		ClientCAs:        b.roots,
+		VerifyConnection: checkKeyExchange,
+		WrapSession:      sessions.addSession,
+		UnwrapSession:    sessions.findSession,
 	}
-	limitTicketSize(config)
-	return config
 }
 
 // BuildSyncClientTLS returns the configuration for dialing one aggregator. It verifies the aggregator's id instead of
@@ -36,6 +38,8 @@ func (b *Bundle) BuildSyncClientTLS(aggregatorID string) *tls.Config {
 func (b *Bundle) BuildGatewayTLS(aggregatorID string, onExpired func(notAfter time.Time)) *tls.Config {
 	config := b.buildClientTLS(aggregatorID, onExpired)
 	config.ClientSessionCache = b.newSessionCache(aggregatorID)
+	// The hello has a key share for each, so an unknown ticket costs no round trip.
+	config.CurvePreferences = []tls.CurveID{syncKeyExchange, ResumptionKeyExchange}
 	return config
 }
 
@@ -48,6 +52,9 @@ func (b *Bundle) buildClientTLS(aggregatorID string, onExpired func(time.Time)) 
 		},
 		InsecureSkipVerify: true, // VerifyConnection replaces the check by host name.
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := checkKeyExchange(state); err != nil {
+				return err
+			}
 			return b.verifyAggregator(state.PeerCertificates[0], aggregatorID, onExpired)
 		},
 	}

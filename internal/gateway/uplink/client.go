@@ -98,6 +98,7 @@ type Client struct {
 	// standby is the connection for the next failover, or nil.
 	standby         *connection
 	hasTriedStandby bool
+	ticketRenewalAt time.Time
 	// hasDialed means that some aggregator accepted a TCP connection in this round of attempts.
 	hasDialed atomic.Bool
 	// hasAbandonedHolder means that a transfer has started again elsewhere since the last ack.
@@ -120,7 +121,8 @@ func New(config Config) *Client {
 		reconnect: make(chan struct{}, 1),
 		heartbeat: time.NewTimer(heartbeatInterval),
 
-		disputedClocks: clockOffsets{},
+		disputedClocks:  clockOffsets{},
+		ticketRenewalAt: drawTicketRenewalTime(),
 	}
 }
 

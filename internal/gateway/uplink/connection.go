@@ -185,6 +185,7 @@ func (c *connection) exchangeMessages(clientContext context.Context) error {
 				return errFailback
 			}
 			c.keepStandby(clientContext)
+			c.renewTicket(clientContext)
 			c.sendHello()
 		case <-c.retryTimer:
 			c.retryTimer = nil

@@ -3,8 +3,11 @@ package uplink
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
+	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -29,15 +32,40 @@ func (c *connection) keepStandby(ctx context.Context) {
 	}
 	c.standby = standby
 	if !isOpen {
-		standby.watchdog.setTimeout(heartbeatInterval) // Nothing waits for it, so a busy aggregator may take its time.
 		go func() {
-			if standby.openStream() != nil || standby.stream.Flush() != nil {
-				standby.cancel(nil) // The next heartbeat tries again.
-			}
+			standby.openInBackground() // After a failure, the next heartbeat tries again.
 			standby.watchdog.setTimeout(0)
 			standby.isStandby.Store(true)
 		}()
 	}
+}
+
+// openInBackground completes a handshake that nothing waits for, so a busy aggregator may take its time. It cancels
+// the connection after a failure, and otherwise leaves its timeout running.
+func (c *connection) openInBackground() {
+	c.watchdog.setTimeout(heartbeatInterval)
+	bundle.RequireHybridKeyExchange(c.tlsConfig)
+	if c.openStream() != nil || c.stream.Flush() != nil {
+		c.cancel(nil)
+	}
+}
+
+// renewTicket runs at each heartbeat. Only a handshake brings a session ticket, so without this one a connection that
+// has lasted for a week would be followed by a full handshake. The aggregator closes a standby connection after two
+// hours, which renews that replica's ticket.
+func (c *connection) renewTicket(ctx context.Context) {
+	if time.Now().Before(c.ticketRenewalAt) {
+		return
+	}
+	c.ticketRenewalAt = drawTicketRenewalTime()
+	renewal := c.newConnection(ctx, c.endpoint)
+	go renewal.openInBackground() // Its timeout closes it.
+}
+
+// drawTicketRenewalTime leaves room for two failed renewals within a ticket's 7 days.
+func drawTicketRenewalTime() time.Time {
+	const minInterval = 24 * time.Hour
+	return time.Now().Add(minInterval + rand.N(minInterval))
 }
 
 // takeConnection returns the standby connection if it is open to aggregator, and otherwise one that is not open yet.
