@@ -43,9 +43,8 @@ type gatewaySession struct {
 	heldVersion atomic.Pointer[gatewayVersion]
 	// heldZoneDigest belongs to heldVersion. The sending goroutine owns it.
 	heldZoneDigest uint64
-	// wasCatalogCurrent delivers whether that of the last hello response was, and is nil before the first. The sending
-	// goroutine owns it.
-	wasCatalogCurrent <-chan bool
+	// lastHelloResponse is zero before the first. The sending goroutine owns it.
+	lastHelloResponse sentHelloResponse
 	// unconfirmedRequest waits for the confirmation with the number requestCount. The core's goroutine owns both.
 	unconfirmedRequest *wire.GatewayMessage
 	requestCount       uint64
@@ -262,6 +261,13 @@ func (s *gatewaySession) sendHelloResponse() error {
 		return err
 	}
 	active := s.node.active.Load()
+	isConfirmed := s.confirmFirstHello(active)
+	if !isConfirmed {
+		active = s.node.active.Load() // It may have changed during the wait.
+	}
+	if active.isRevoked(s.identity) {
+		return errRevoked
+	}
 	if err := active.checkEntry(s.store); err != nil { // A hello response without a catalog would confirm the gateway's.
 		return err
 	}
@@ -270,10 +276,11 @@ func (s *gatewaySession) sendHelloResponse() error {
 			return err
 		}
 	}
-	s.startHelloConfirmation(active)
+	s.startHelloConfirmation(active, isConfirmed)
 	helloResponse := wrapHelloResponse(&wire.HelloResponse{
 		UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.identity.ID), ProtocolVersion: wire.ProtocolVersion,
 		ReplicaIds: active.listUnsignedReplicas(s.store), IsCatalogFollowing: s.lacksCatalog(active),
+		IsCatalogConfirmed: isConfirmed,
 	})
 	helloResponse.GetHelloResponse().LogMark = s.node.logMarks.exchangeMark(s.store, s.hello.Load().GetLogMark())
 	helloResponse.NextMessageMs = uint32(s.node.getReplyDelay().Milliseconds())

@@ -109,8 +109,10 @@ type GatewayMessage struct {
 	LogMark []byte `protobuf:"bytes,9,opt,name=log_mark,json=logMark,proto3" json:"log_mark,omitempty"`
 	// With hello. Absent from version 1.
 	ProtocolVersion uint32 `protobuf:"varint,29,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With the first hello: the gateway can push only after is_catalog_confirmed, or the reply to a second hello.
+	NeedsConfirmedCatalog bool `protobuf:"varint,10,opt,name=needs_confirmed_catalog,json=needsConfirmedCatalog,proto3" json:"needs_confirmed_catalog,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GatewayMessage) Reset() {
@@ -281,6 +283,13 @@ func (x *GatewayMessage) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *GatewayMessage) GetNeedsConfirmedCatalog() bool {
+	if x != nil {
+		return x.NeedsConfirmedCatalog
+	}
+	return false
 }
 
 type isGatewayMessage_Body interface {
@@ -650,8 +659,11 @@ type HelloResponse struct {
 	LogMark []byte `protobuf:"bytes,14,opt,name=log_mark,json=logMark,proto3" json:"log_mark,omitempty"`
 	// With unix_time. Absent from version 1.
 	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the reply to needs_confirmed_catalog: with any catalog that follows, the gateway has every edit that was
+	// acknowledged before its hello.
+	IsCatalogConfirmed bool `protobuf:"varint,8,opt,name=is_catalog_confirmed,json=isCatalogConfirmed,proto3" json:"is_catalog_confirmed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HelloResponse) Reset() {
@@ -745,6 +757,13 @@ func (x *HelloResponse) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *HelloResponse) GetIsCatalogConfirmed() bool {
+	if x != nil {
+		return x.IsCatalogConfirmed
+	}
+	return false
 }
 
 // HandBackRequest asks for the gateway's entry and time zones, and its other signed objects after header_hash.
@@ -992,7 +1011,7 @@ var File_sync_proto protoreflect.FileDescriptor
 const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xc8\x05\n" +
+	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\x80\x06\n" +
 	"\x0eGatewayMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -1014,7 +1033,9 @@ const file_sync_proto_rawDesc = "" +
 	"\x0eproduct_digest\x18  \x01(\x06R\rproductDigest\x12#\n" +
 	"\rmember_digest\x18! \x01(\x06R\fmemberDigest\x12\x19\n" +
 	"\blog_mark\x18\t \x01(\fR\alogMark\x12)\n" +
-	"\x10protocol_version\x18\x1d \x01(\rR\x0fprotocolVersionB\x06\n" +
+	"\x10protocol_version\x18\x1d \x01(\rR\x0fprotocolVersion\x126\n" +
+	"\x17needs_confirmed_catalog\x18\n" +
+	" \x01(\bR\x15needsConfirmedCatalogB\x06\n" +
 	"\x04bodyJ\x04\b\x06\x10\a\"\x80\x06\n" +
 	"\x11AggregatorMessage\x12\x1d\n" +
 	"\n" +
@@ -1036,7 +1057,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x0fnext_message_ms\x18\x16 \x01(\rR\rnextMessageMs\x121\n" +
 	"\bconflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\bconflictB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\v\"\xd6\x02\n" +
+	"\x10\v\"\x88\x03\n" +
 	"\rHelloResponse\x12\x1b\n" +
 	"\tunix_time\x18\x01 \x01(\x03R\bunixTime\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12-\n" +
@@ -1047,7 +1068,8 @@ const file_sync_proto_rawDesc = "" +
 	"replicaIds\x120\n" +
 	"\x14is_catalog_following\x18\a \x01(\bR\x12isCatalogFollowing\x12\x19\n" +
 	"\blog_mark\x18\x0e \x01(\fR\alogMark\x12)\n" +
-	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"a\n" +
+	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\x120\n" +
+	"\x14is_catalog_confirmed\x18\b \x01(\bR\x12isCatalogConfirmed\"a\n" +
 	"\x0fHandBackRequest\x12\x1f\n" +
 	"\vheader_hash\x18\x01 \x01(\fR\n" +
 	"headerHash\x12-\n" +

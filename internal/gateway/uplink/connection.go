@@ -41,8 +41,8 @@ type connection struct {
 	isAwaitingHelloResponse, hasHelloResponse bool
 	// isCatalogFollowing means that the last hello response has announced a catalog.
 	isCatalogFollowing bool
-	// isCatalogConfirmed is set by the second hello response with a time. An aggregator sends the first without asking a
-	// majority, so its catalog may lack an edit.
+	// isCatalogConfirmed is set by the second hello response with a time. Unless the first says so too, the aggregator
+	// has sent it without asking a majority, and its catalog may lack an edit.
 	isCatalogConfirmed bool
 	// sentInfo is the last GatewayInfo that this connection carried.
 	sentInfo *wire.GatewayInfo

@@ -26,6 +26,7 @@ func (c *connection) sendHello() {
 		Body:      &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision},
 		Downloads: []*wire.Progress{c.catalogDownload.GetProgress(), c.replyDownload.GetProgress()},
 		Info:      c.takeChangedInfo(), ProtocolVersion: wire.ProtocolVersion,
+		NeedsConfirmedCatalog: !c.hasHelloResponse && c.mustAwaitCatalog(),
 	}
 	if source, hasMark := c.config.Source.(LogMarkSource); hasMark {
 		hello.LogMark = source.GetLogMark()
@@ -69,7 +70,7 @@ func (c *connection) handleHelloResponse(helloResponse *wire.HelloResponse, repl
 	if c.config.OnHelloResponse != nil {
 		c.config.OnHelloResponse(!c.hasHelloResponse)
 	}
-	c.isCatalogConfirmed = c.hasHelloResponse
+	c.isCatalogConfirmed = c.hasHelloResponse || helloResponse.IsCatalogConfirmed
 	c.hasHelloResponse, c.isAwaitingHelloResponse, c.timeouts.replyDelay = true, false, replyDelay
 	c.overload = overloadBackoff{}
 	if c.config.OnCentralTime != nil {
