@@ -31,6 +31,13 @@ func (b *Budget) CanStartIngest(class share.Class) bool {
 	return b.ledger.CanStart(class, time.Since(b.startTime), demand)
 }
 
+// GetBacklogWindowScale is share.Ledger.GetBacklogWindowScale.
+func (b *Budget) GetBacklogWindowScale() float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.ledger.GetBacklogWindowScale(time.Since(b.startTime))
+}
+
 func (b *Budget) chargeIngest(class share.Class, cpuTime time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

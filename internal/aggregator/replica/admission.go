@@ -100,11 +100,13 @@ func (n *Node) queuePush(r *request) {
 func (n *Node) admitPushes() {
 	live, backlog := &n.pushQueues[share.Live], &n.pushQueues[share.Backlog]
 	n.fillWindow(share.Live, max(minWindowBytes, getLiveWindowBytes(live.waitingBytes), live.latencyWindowBytes))
+	windowBytes := max(minWindowBytes, backlog.latencyWindowBytes)
 	if live.waitingBytes > 0 {
-		n.fillWindow(share.Backlog, 1)
-	} else {
-		n.fillWindow(share.Backlog, max(minWindowBytes, backlog.latencyWindowBytes))
+		windowBytes = 1
+	} else if backlog.waitingBytes > 0 && n.GetBacklogWindowScale != nil {
+		windowBytes = int(float64(windowBytes) * n.GetBacklogWindowScale())
 	}
+	n.fillWindow(share.Backlog, windowBytes)
 }
 
 // widenWindows runs at each tick. A push stays in the window for two round trips or two syncs, so the window holds

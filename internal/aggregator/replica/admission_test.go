@@ -98,3 +98,15 @@ func TestSlowDiskWidensTheWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogFillsOnlyTheScaledWindow(t *testing.T) {
+	s, scale := newStalledNode(20), 0.2
+	s.node.GetBacklogWindowScale = func() float64 { return scale }
+	for store := range chain.StoreCode(20) {
+		s.sendPush(store, make([]byte, minWindowBytes/10))
+	}
+	s.requireOperationCount(t, 2)
+	scale = 1
+	s.node.Flush()
+	s.requireOperationCount(t, 10)
+}

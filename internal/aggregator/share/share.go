@@ -24,9 +24,12 @@ var rules = [ClassCount]struct {
 	minShare float64
 	// maxPageDelay is the longest queue of pages beside which the class may exceed minShare.
 	maxPageDelay time.Duration
+	// holdFactor, times the excess of a queue over maxPageDelay, is how long that queue outranks the class. Most of a
+	// backlog's cost follows its admission, so a moment without queued pages does not show that the cores are idle.
+	holdFactor time.Duration
 }{
 	Live:    {minShare: 0.25, maxPageDelay: 15 * time.Millisecond},
-	Backlog: {minShare: 0.1, maxPageDelay: 5 * time.Millisecond},
+	Backlog: {minShare: 0.1, maxPageDelay: 5 * time.Millisecond, holdFactor: 4},
 }
 
 const (
@@ -34,6 +37,10 @@ const (
 	maxCreditDuration = 50 * time.Millisecond
 	// maxDebtDuration is the longest that a class waits after its last charge, however many idle cores it has used.
 	maxDebtDuration = 250 * time.Millisecond
+	// maxHeldPageDelay bounds the hold after a pause of the process.
+	maxHeldPageDelay = 500 * time.Millisecond
+	// After a hold, Backlog's window grows from minWindowScale to its full size within windowRampDuration.
+	minWindowScale, windowRampDuration = 0.2, time.Second
 )
 
 // Ledger holds the CPU time that each class has used. Its times are read from one monotonic clock.
@@ -41,6 +48,17 @@ type Ledger struct {
 	CoreCount int
 	// coveredAt is, for each class, when its minimum share has covered all of its charges.
 	coveredAt [ClassCount]time.Duration
+	// heldUntil is, for each class, until when earlier queues of pages outrank it.
+	heldUntil [ClassCount]time.Duration
+}
+
+// RecordPageDelay records the Demand.PageDelay that a request has found at now.
+func (l *Ledger) RecordPageDelay(now, pageDelay time.Duration) {
+	for class, rule := range rules {
+		if excess := min(pageDelay, maxHeldPageDelay) - rule.maxPageDelay; excess > 0 {
+			l.heldUntil[class] = max(l.heldUntil[class], now+rule.holdFactor*excess)
+		}
+	}
 }
 
 // Charge records that work of class, which ended at now, has used cpuTime.
@@ -57,10 +75,21 @@ type Demand struct {
 	HasLiveBurst bool
 }
 
+// isOutranked reports whether work of a higher priority than class is queued at now, or has just been.
+func (l *Ledger) isOutranked(class Class, now time.Duration, demand Demand) bool {
+	return demand.PageDelay > rules[class].maxPageDelay || now < l.heldUntil[class] ||
+		class == Backlog && demand.HasLiveBurst
+}
+
 // CanStart reports whether class may start more work at now.
 func (l *Ledger) CanStart(class Class, now time.Duration, demand Demand) bool {
-	isOutranked := demand.PageDelay > rules[class].maxPageDelay || class == Backlog && demand.HasLiveBurst
-	return !isOutranked || l.coveredAt[class] <= now
+	return !l.isOutranked(class, now, demand) || l.coveredAt[class] <= now
+}
+
+// GetBacklogWindowScale returns the fraction of its window that Backlog may fill at now. A window is admitted before
+// its cost is charged or seen, so a full one from each replica would overload a node that has just recovered.
+func (l *Ledger) GetBacklogWindowScale(now time.Duration) float64 {
+	return max(minWindowScale, min(1, float64(now-l.heldUntil[Backlog])/float64(windowRampDuration)))
 }
 
 // CountPermits returns on how many cores the work that has started may compute at once. The log, the publications and

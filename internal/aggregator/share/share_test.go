@@ -67,3 +67,27 @@ func TestDelayedPagesTakePermitsFromIngest(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueOfPagesHoldsBacklogAndThenNarrowsItsWindow(t *testing.T) {
+	const start, excess = time.Hour, 50 * time.Millisecond
+	ledger, holdEnd := Ledger{CoreCount: coreCount}, start+rules[Backlog].holdFactor*excess
+	ledger.RecordPageDelay(start, rules[Backlog].maxPageDelay)
+	if scale := ledger.GetBacklogWindowScale(start); scale != 1 {
+		t.Errorf("the window has the scale %v after a queue within maxPageDelay, expected 1", scale)
+	}
+	ledger.RecordPageDelay(start, rules[Backlog].maxPageDelay+excess)
+	for class := range ClassCount {
+		ledger.Charge(class, start, time.Minute)
+	}
+	if !ledger.CanStart(Live, start, Demand{}) || ledger.CanStart(Backlog, holdEnd-1, Demand{}) ||
+		!ledger.CanStart(Backlog, holdEnd, Demand{}) {
+		t.Errorf("expected Live to start at once after the queue, and Backlog after %s", holdEnd-start)
+	}
+	for now, expected := range map[time.Duration]float64{
+		start: minWindowScale, holdEnd: minWindowScale, holdEnd + windowRampDuration/2: 0.5, holdEnd + time.Hour: 1,
+	} {
+		if scale := ledger.GetBacklogWindowScale(now); scale != expected {
+			t.Errorf("the window has the scale %v after %s, expected %v", scale, now-start, expected)
+		}
+	}
+}
