@@ -97,6 +97,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [One protocol version, and only the previous release beside this one](decisions/protocol-version.md)
 - [Aggregators refuse those of 0.6.0, and gateways of 0.5.0](decisions/stop-all-upgrade.md)
 - [Recovery from a quorum, with five replicas](decisions/quorum-recovery.md)
+- [Cheaper reconnects, and the secrecy of resumed sessions](decisions/resumption.md)
 - [Resuming large transfers](decisions/resumable-transfers.md)
 - [Leaving a slow node](decisions/slow-nodes.md)
 - [One slow disk](decisions/slow-disks.md)
