@@ -45,8 +45,25 @@ At 363 pages a second offered, deadlines refused 200 requests and shares 60. At 
 The order of the two classes made no difference beyond the noise, so we kept the one that states the priority. Two cores cannot show the gain in the drain, because both builds have one permit there and the node is CPU-bound.
 The fall from three permits of four to two while pages wait is unmeasured for the same reason.
 
+## A week's backlog
+
+Three nodes of one core, 3,000 stores, and 244 pages a second, which take 45% of the cores. A quarter of the stores return with 174 hours each, over slow links. One run each, on the loaded machine.
+
+| Variant | Refused | Page p99, ms | Drain, s |
+|---|---|---|---|
+| Deadlines (0.6.0) | 925 | Refused | 17 |
+| The rule above, by the present queue alone | 684 | Refused | 14 |
+| And a hold after each queue, with a fifth of the window meanwhile | 0 | 253 | 17 |
+| The same with a debt of up to 1 s | 0 | 192 | 16 |
+| **A hold, and a window that then reopens over 1 s** | 0 | 143 | 23 |
+| The same with a debt of up to 1 s | 0 | 132 | 23 |
+
+**We had expected the first rule to be enough, and it was not.** Such a push costs each replica about 8 ms, half of it up to 250 ms later, when the group sums follow. The queue of pages is empty for moments even in an overload, not least after refusals.
+Each such moment let each of three nodes admit a full window, 120 ms of one core in all, and the cap on debt then forgave it. With the hold and the slow reopening, the cores are 80 to 100% busy, and the queue peaks at 50 to 150 ms. The longer debt gained too little to risk starving handshakes.
+The target of 100 ms is missed on these nodes. A window is a quarter as long for each core on nodes of four, which we could not measure.
+
 ## What we found on the way
 
-- **A shed handshake sets the drain.** Every run with one took 3.8 s or more, and every run without one under 2.4 s: the gateway waits 1.5 s, is shed, and backs off for up to 2 s while the cores idle. The queue now holds a connection for 2.5 s, which is still under a gateway's timeout of 3 s. The tables precede that change.
+- **A shed handshake sets the drain.** Every run with one took 3.8 s or more, and every run without one under 2.4 s: the gateway waits 1.5 s, is shed, and backs off for up to 2 s while the cores idle. The queue now holds a connection for 2.5 s, which is still under a gateway's timeout of 3 s. The first two tables precede that change, and the hold.
 - **The worst pages come after the drain.** In a trace of 200 ms steps, the pages' queue peaked at 102 ms during the storm, and at 316 ms about 1.4 s after it. That coincided with the early collection and the preparation of sums, which start once `stormGap` has passed. Neither can yield once it has started. This, and no longer admission, set the p99 of that run.
 - A window is admitted before its cost is charged, so the queue of pages overshoots its limit by up to a window's work: 50 to 100 ms on two cores. Charging an estimate at admission is the next thing to try.
