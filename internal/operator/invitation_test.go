@@ -24,7 +24,10 @@ func TestOnlyTheOwnerOfTheKeyRepeatsAnEnrolment(t *testing.T) {
 	syncClient := wire.NewSyncClient(connection)
 
 	err = enrolment.CreateBundle(t.TempDir(), func(request *wire.CertificateRequest) (*wire.CertificateReply, error) {
-		public := &wire.CertificateRequest{PublicKey: request.PublicKey, Origin: request.Origin, Signature: request.Signature}
+		public := &wire.CertificateRequest{
+			PublicKey: request.PublicKey, Origin: request.Origin, Signature: request.Signature,
+			ProtocolVersion: request.ProtocolVersion,
+		}
 		_, err := syncClient.IssueCertificate(p.ctx, public)
 		requireNoError(t, err)
 		_, err = syncClient.IssueCertificate(p.ctx, public)

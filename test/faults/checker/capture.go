@@ -61,6 +61,10 @@ type connectionRecorder struct {
 
 // newParsers returns the parsers that record the two directions of a connection with the ALPN protocol.
 func (c *connectionRecorder) newParsers(protocol string) (requestParser, replyParser messageParser) {
+	if protocol == peerProtocol {
+		return &peerParser{prefaceLength: 1, handleMessage: c.recordRequest, chunks: map[uint32][]byte{}},
+			&peerParser{handleMessage: c.recordReply, chunks: map[uint32][]byte{}}
+	}
 	if protocol == frameProtocol {
 		c.report.addEvents("frame_connections", 1)
 		return &frameParser{handleMessage: c.recordRequest, handleError: c.reportRequestError},

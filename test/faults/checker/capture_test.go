@@ -40,6 +40,23 @@ func captureFragments(t *testing.T, message []byte) *capture {
 	return result
 }
 
+func TestCaptureFindsAnIdentifierAcrossAPeersChunks(t *testing.T) {
+	recorder := connectionRecorder{capture: newCapture(NewReport())}
+	recorder.caller.IsAggregator = true
+	requestParser, _ := recorder.newParsers(peerProtocol)
+	stream := []byte{2}
+	for index := range len(identifierMarker) {
+		remainingSize := byte(len(identifierMarker) - index - 1)
+		stream = append(stream, 1, 1, 0, 0, 0, 7, 0, 0, 0, 1, 0, 0, 0, remainingSize, identifierMarker[index])
+	}
+	for data := range slices.Chunk(stream, 4) {
+		requestParser.parseBytes(data)
+	}
+	if count := recorder.report.violationCounts[checkIdentifiers]; count != 1 {
+		t.Errorf("got %d violations, expected 1", count)
+	}
+}
+
 func TestCaptureChecksReassembledMessages(t *testing.T) {
 	delta := &wire.Delta{Summary: &wire.Summary{Version: 7}, Blocks: []*wire.Block{{Cells: []byte("cell rows")}}}
 	request := &wire.GatewayMessage{Body: &wire.GatewayMessage_Push{Push: delta}}

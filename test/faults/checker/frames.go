@@ -14,6 +14,10 @@ const (
 	http2Protocol     = "h2"
 	frameProtocol     = "storesum/1"
 	frameHeaderLength = 4
+
+	// From "Peer frames" on the same page.
+	peerProtocol     = "storesum-peer/3"
+	peerHeaderLength = 14
 )
 
 // messageParser extracts the messages from one direction of a connection.
@@ -36,6 +40,33 @@ func (p *frameParser) parseBytes(data []byte) {
 			p.handleMessage(p.unparsed[frameHeaderLength:end])
 		} else {
 			p.handleError(p.unparsed[frameHeaderLength:end])
+		}
+		p.unparsed = p.unparsed[end:]
+	}
+}
+
+// peerParser is the messageParser of peerProtocol. It passes the content of every kind of frame, with chunks joined.
+type peerParser struct {
+	prefaceLength int
+	handleMessage func([]byte)
+	unparsed      []byte
+	chunks        map[uint32][]byte // The incomplete body of each call.
+}
+
+func (p *peerParser) parseBytes(data []byte) {
+	skipped := min(p.prefaceLength, len(data))
+	p.prefaceLength -= skipped
+	p.unparsed = append(p.unparsed, data[skipped:]...)
+	for len(p.unparsed) >= peerHeaderLength {
+		end := peerHeaderLength + int(binary.BigEndian.Uint32(p.unparsed[6:]))
+		if len(p.unparsed) < end {
+			return
+		}
+		callID, remainingSize := binary.BigEndian.Uint32(p.unparsed[2:]), binary.BigEndian.Uint32(p.unparsed[10:])
+		p.chunks[callID] = append(p.chunks[callID], p.unparsed[peerHeaderLength:end]...)
+		if remainingSize == 0 {
+			p.handleMessage(p.chunks[callID])
+			delete(p.chunks, callID)
 		}
 		p.unparsed = p.unparsed[end:]
 	}

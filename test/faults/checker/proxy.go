@@ -70,7 +70,7 @@ func (n *network) startProxy(ctx context.Context, aggregatorID, listenAddress, t
 		return err
 	}
 	config := target.BuildSyncServerTLS()
-	config.NextProtos = []string{frameProtocol, http2Protocol}
+	config.NextProtos = []string{peerProtocol, frameProtocol, http2Protocol}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", listenAddress)
 	if err != nil {
 		return err
