@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -168,6 +169,20 @@ func TestCloseTakesALastRowWithoutALineBreakOnlyOfItsDay(t *testing.T) {
 		s.sleep(settleTime)
 		if recorded := s.listRecorded(firstDay + 1); len(recorded) != 1 || !strings.HasSuffix(recorded[0], " 2 250") {
 			t.Errorf("the next day has %q, expected one sale of 2 units and 250 cents", recorded)
+		}
+	})
+}
+
+func TestClearedMismatchStaysCleared(t *testing.T) {
+	runStore(t, func(s *store) {
+		s.sellOnFirstDay()
+		s.writeText("z.csv", storeTotalsHeader+"2026-01-13,6.00,0,5\n")
+		s.requireDay(5, "control_total_mismatch", "")
+		_, err := s.gateway.ClearGaps(firstDay, firstDay)
+		s.requireSuccess(err)
+		s.requireDay(5, "cleared", "")
+		if flags := s.listFlags(firstDay); slices.Contains(flags, "control_total_mismatch") {
+			t.Errorf("the day has the flags %q, expected no repeat of its totals", flags)
 		}
 	})
 }
