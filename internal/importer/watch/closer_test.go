@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -25,7 +26,7 @@ func TestDayClosesOnceEachTillHasReported(t *testing.T) {
 		s.requireDay(3, "unverified", `the tills ["1" "2"]`)
 		s.writeText("z1.csv", tillTotalsHeader+"2026-01-13,01,3.00,0,3\n")
 		s.requireDay(3, "unverified", `the tills ["2"]`)
-		s.archiveFile("z1.csv")
+		s.requireSuccess(os.Remove(s.getPath("z1.csv")))
 		s.sleep(settleTime)
 		s.killRelay()
 		s.startRelay()

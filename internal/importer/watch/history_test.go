@@ -181,16 +181,16 @@ func (h *history) writeReport(day cell.Day, till int) {
 	name, report := fmt.Sprint("z", till, "-", day), h.formatReport(day, till)
 	switch kind := h.random.IntN(4); {
 	case kind == 0 && h.hasFaults:
-	case kind == 1: // It has a typing error at first.
-		h.writeText(name, h.encode(strings.TrimSpace(report)+"1\n"))
-		h.sleep(time.Duration(h.random.IntN(12)) * time.Second)
+	case kind == 1: // Two of its columns are swapped at first.
+		h.writeText(name, h.encode(strings.NewReplacer("sales_", "refund_", "refund_", "sales_").Replace(report)))
+		h.sleep(time.Duration(h.random.IntN(20)) * time.Second)
 		h.writeText(name, h.encode(report))
 	case kind == 2:
 		h.appendText(fmt.Sprint("z", till), h.encode(report))
 	default:
 		h.writeText(name, h.encode(report))
 		h.readDirectory()
-		h.archiveFile(name)
+		h.requireSuccess(os.Remove(h.getPath(name)))
 		h.sleep(2 * rotationDelay)
 	}
 }
@@ -296,6 +296,9 @@ func runHistory(s *store, seed uint64) (exactDayCount int) {
 		}
 		for till := range historyTillCount {
 			h.endReceipt(till + 1)
+		}
+		if h.random.IntN(2) == 0 {
+			h.setClock((day + 1).Time().Add(time.Hour))
 		}
 		for _, till := range reportingTills {
 			h.writeReport(day, till)
