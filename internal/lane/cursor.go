@@ -31,7 +31,7 @@ type Cursor struct {
 	// Losses are those of the last claim, and Pending those of the last batch.
 	Losses  []Span `json:"losses,omitempty"`
 	Pending []Span `json:"pending,omitempty"`
-	// Downtimes are those of the last claim, if its sender tells them from losses. The lane confirmed nothing in them.
+	// Downtimes are those of the last claim. The lane confirmed nothing in them.
 	Downtimes []Span `json:"downtimes,omitempty"`
 	// IsAhead is set while the last claim exceeds the gateway's clock, although it is no sign-off. See LimitClaim.
 	IsAhead bool `json:"is_ahead,omitempty"`
@@ -84,22 +84,16 @@ func (c Cursor) Advance(header Header, lineCount int, now time.Time) Cursor {
 	c.SecretHash, c.Pending, c.BatchTime = hashSecret(header.Secret), header.Pending, now.UnixMilli()
 	c.HasFileSource = header.HasFileSource
 	// The lane may have been running since any time after its sign-off, so only a new claim covers that time.
-	if header.Version >= Version {
-		c = c.EndSignOff(c.ClaimTime)
-	}
+	c = c.EndSignOff(c.ClaimTime)
 	c.Spans, c.IsAhead, c.IsSignedOff = subtractSpans(CutSpans(c.Spans, now.UnixMilli()), header.Pending), false, false
 	if header.IsRestart {
 		c.ClaimTime = 0
 	}
 	if !header.Through.IsZero() {
 		claim := Span{header.Since.UnixMilli(), min(header.Through.UnixMilli(), now.Add(MaxSignOff).UnixMilli())}
-		c.ClaimTime, c.Losses, c.Downtimes = now.UnixMilli(), header.Losses, nil
-		if header.Version >= Version {
-			c.Downtimes = header.Except
-		}
+		c.ClaimTime, c.Losses, c.Downtimes = now.UnixMilli(), header.Losses, header.Except
 		if claim.Through > c.ClaimTime {
-			c.IsSignedOff = header.IsSignOff || header.Version < Version
-			c.IsAhead = !c.IsSignedOff
+			c.IsSignedOff, c.IsAhead = header.IsSignOff, !header.IsSignOff
 		}
 		if claim.Since <= claim.Through {
 			c.Spans = append(c.Spans, subtractSpans([]Span{claim}, header.listOmitted())...)

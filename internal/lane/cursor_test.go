@@ -73,10 +73,10 @@ func TestSignOffIsBoundedAndEndsWithTheNextBatch(t *testing.T) {
 func TestOnlyASignOffCoversTimeAfterTheGatewaysClock(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
 	tomorrow := now.Add(24 * time.Hour)
-	for _, header := range []Header{{Version: Version}, {Version: Version, IsSignOff: true}, {}} {
+	for _, header := range []Header{{Version: Version}, {Version: Version, IsSignOff: true}} {
 		header.Outbox, header.Since, header.Through = "x", now, tomorrow
 		cursor := Cursor{}.Advance(header, 0, now).LimitClaim(now)
-		if cursor.Covers(now, tomorrow) != (header.IsSignOff || header.Version == 0) {
+		if cursor.Covers(now, tomorrow) != header.IsSignOff {
 			t.Errorf("%+v gives the cursor %+v", header, cursor)
 		}
 		// The lane returns with a new outbox, so nothing shows that it stayed off.

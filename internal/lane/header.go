@@ -21,8 +21,7 @@ import (
 )
 
 const (
-	// Version is the latest version of the protocol. A gateway of version 1 announces none, and answers 400 to the
-	// parameters of version 2.
+	// Version is that of the protocol. A program of version 1 announces none, and both sides refuse it.
 	Version = 2
 	// MaxDoubtsBytes bounds Header.Doubts and Reply.Doubts.
 	MaxDoubtsBytes = 2048
@@ -76,7 +75,7 @@ type Header struct {
 	// CopyCount is the number of machines on which the sender now saves a transaction before it confirms it, or 0.
 	CopyCount int
 
-	// Version is 0 or 1 if the sender knows none of the following fields. Any Through in the future is then a sign-off.
+	// Version is the sender's version of the protocol.
 	Version int
 	// Secret restricts the cursor to the callers that repeat it.
 	Secret string

@@ -40,9 +40,24 @@ which also covers a backup that is taken inside a receipt.
 The model then found a flaw of 0.6.0 in 1 of 1,000 seeds, which closes by the relay make frequent: the close of yesterday ended a cut last row of today.
 A close now always exempts the receipts of later days.
 
+A clearing discards a day's totals, so the gateway asked for them again, and the relay brought the mismatch back. A cleared day now awaits none.
+
 ## Results
 
 `TestExactDayEqualsTheTillsJournal` runs a real relay and gateway over three days, against the tills' journal.
+In 2,000 seeds no exact day differed. All 3,000 days without faults were exact, and 703 of the 3,000 with losses, repeats or missing reports.
+
+| Planted bug | Failing seeds of the default 24 |
+|---|---|
+| No `source=files` | 3 |
+| No repeat for another gateway | 7 |
+| Reports are forgotten at a restart | 4 |
+| Changed totals are not sent | 2 |
+| Any idle file ends its receipts | 1 |
+
+The third and fourth passed at first: the model only moved reports, which a restart follows, and corrected them before the day's end.
+
+The watcher with the importer's journal reader went from 4,683 to 3,526 lines, the totals included, and its tests from 4,364 to about 2,660.
 
 The costs: a repeated export that precedes its day's totals now counts twice, in a flagged day, until it is removed. A return that names its sale
 under a renamed lane is no longer flagged if exports overlapped; it equals the return of another store's receipt.
