@@ -1,9 +1,14 @@
-// Package measures defines each measure of a query once. The query engine, the exports, the command line and the
-// dashboard all read Definitions, so a measure that is computed from others needs one entry and no other change.
+// Package measures defines each measure of a query once. The query engine takes the definitions from the catalog, and
+// has no other list of measures. The exports read the same ones.
 package measures
 
-// ID is an index into Definitions. Those up to OwnCellRate are bit positions in querypb.Spec, so new ones go last.
+import "github.com/storesum/storesum/internal/cell"
+
+// ID is an index into Definitions, and a bit position in querypb.Spec. New ones go last.
 type ID int8
+
+// MaxCount is the largest number of measures.
+const MaxCount = 32
 
 // The measures.
 const (
@@ -49,6 +54,50 @@ const (
 	KindRatio
 )
 
+// Source names the sum of the cells that a measure is.
+type Source uint8
+
+// The sources. SourceNone is that of a measure that is computed from others.
+const (
+	SourceNone Source = iota
+	SourceSales
+	SourceUnits
+	SourceRefundCents
+	SourceRefundUnits
+	SourceBaskets
+	SourceFoldedSales
+	SourceOwnCells
+)
+
+// IsRefund reports whether the source follows a query's refund basis, and the caveats of refunds.
+func (s Source) IsRefund() bool { return s == SourceRefundCents || s == SourceRefundUnits }
+
+// Grain says for which sets of products a sum is defined.
+type Grain uint8
+
+const (
+	// GrainNone is that of a measure without a Source.
+	GrainNone Grain = iota
+	// GrainProduct adds up over any products.
+	GrainProduct
+	// GrainBasket counts baskets, which several products share. It is defined for all products, and for one category.
+	GrainBasket
+	// GrainOwnCell counts the cells of categories. It is no amount, so it gives a row no value of another measure.
+	GrainOwnCell
+)
+
+// BoundRule says how much of a folded cell's sum can belong to a row that the cell overlaps.
+type BoundRule uint8
+
+const (
+	// BoundsExact takes nothing from folded cells. A measure without a Source has the extremes of its operands.
+	BoundsExact BoundRule = iota
+	// BoundsPositive takes from none to all of the sum.
+	BoundsPositive
+	// BoundsSigned also allows for negative parts in other products, up to cell.GetNegativeLimit.
+	BoundsSigned
+)
+
 // Definition describes one measure.
 type Definition struct {
 	// Name is that of its column, and Label is for people.
@@ -57,21 +106,42 @@ type Definition struct {
 	Kind        Kind
 	// Operands has two earlier measures for KindDifference and KindRatio, and is otherwise empty.
 	Operands []ID
+	Source   Source
+	Grain    Grain
+	Bounds   BoundRule
+	// FirstDay is the first day on which the chain records it. A row or a compared side with an earlier day is null.
+	FirstDay cell.Day
+	// IsDefault is set if a query that names no measure has it.
+	IsDefault bool
 }
 
-// Definitions holds every measure, by ID.
+// Definitions holds the measures that every chain has, by ID.
 var Definitions = [Count]Definition{
-	Sales:         {"sales_cents", "Sales", UnitMoney, KindCellSum, nil},
-	Units:         {"units", "Units", UnitCount, KindCellSum, nil},
-	RefundCents:   {"refund_cents", "Returns", UnitMoney, KindCellSum, nil},
-	RefundUnits:   {"refund_units", "Returned units", UnitCount, KindCellSum, nil},
-	Footfall:      {"footfall", "Footfall", UnitCount, KindCellSum, nil},
-	FoldedSales:   {"folded_sales_cents", "Folded sales", UnitMoney, KindFolding, nil},
-	OwnCells:      {"own_cell_count", "Own cells", UnitCount, KindFolding, nil},
-	Net:           {"net_cents", "Net sales", UnitMoney, KindDifference, []ID{Sales, RefundCents}},
-	AverageBasket: {"average_basket_cents", "Average basket", UnitMoney, KindRatio, []ID{Sales, Footfall}},
-	ReturnRate:    {"return_rate_bp", "Return rate", UnitRate, KindRatio, []ID{RefundCents, Sales}},
-	OwnCellRate:   {"own_cell_rate_bp", "Own cell rate", UnitRate, KindFolding, nil},
+	Sales:       defineSum("sales_cents", "Sales", UnitMoney, SourceSales, GrainProduct, BoundsSigned),
+	Units:       defineSum("units", "Units", UnitCount, SourceUnits, GrainProduct, BoundsSigned),
+	RefundCents: defineSum("refund_cents", "Returns", UnitMoney, SourceRefundCents, GrainProduct, BoundsSigned),
+	RefundUnits: defineSum("refund_units", "Returned units", UnitCount, SourceRefundUnits, GrainProduct, BoundsSigned),
+	Footfall:    defineSum("footfall", "Footfall", UnitCount, SourceBaskets, GrainBasket, BoundsPositive),
+	FoldedSales: {
+		Name: "folded_sales_cents", Label: "Folded sales", Unit: UnitMoney, Kind: KindFolding,
+		Source: SourceFoldedSales, Grain: GrainProduct,
+	},
+	OwnCells: {
+		Name: "own_cell_count", Label: "Own cells", Unit: UnitCount, Kind: KindFolding,
+		Source: SourceOwnCells, Grain: GrainOwnCell,
+	},
+	Net:           defineDerived("net_cents", "Net sales", UnitMoney, KindDifference, Sales, RefundCents),
+	AverageBasket: defineDerived("average_basket_cents", "Average basket", UnitMoney, KindRatio, Sales, Footfall),
+	ReturnRate:    defineDerived("return_rate_bp", "Return rate", UnitRate, KindRatio, RefundCents, Sales),
+	OwnCellRate:   {Name: "own_cell_rate_bp", Label: "Own cell rate", Unit: UnitRate, Kind: KindFolding},
+}
+
+func defineSum(name, label string, unit Unit, source Source, grain Grain, bounds BoundRule) Definition {
+	return Definition{Name: name, Label: label, Unit: unit, Source: source, Grain: grain, Bounds: bounds, IsDefault: true}
+}
+
+func defineDerived(name, label string, unit Unit, kind Kind, first, second ID) Definition {
+	return Definition{Name: name, Label: label, Unit: unit, Kind: kind, Operands: []ID{first, second}}
 }
 
 // FindByName returns the measure with name, or false.
@@ -82,14 +152,6 @@ func FindByName(name string) (ID, bool) {
 		}
 	}
 	return 0, false
-}
-
-// ListNames returns the name of each measure, by ID.
-func ListNames() (names []string) {
-	for id := range Count {
-		names = append(names, Definitions[id].Name)
-	}
-	return names
 }
 
 // Set has the bit 1<<id for each member.
@@ -107,9 +169,7 @@ func (id ID) GetInputs() Set {
 }
 
 // IsAdditive reports whether the values of rows sum to that of their total, so that a row has a share.
-func (id ID) IsAdditive() bool {
-	return Definitions[id].Kind != KindRatio && Definitions[id].Unit != UnitRate
-}
+func (d *Definition) IsAdditive() bool { return d.Kind != KindRatio && d.Unit != UnitRate }
 
 // GetScale returns the value of a ratio of 1.
 func (u Unit) GetScale() int64 {

@@ -17,6 +17,10 @@ func TestDefinitionsAreWellFormed(t *testing.T) {
 			strings.HasSuffix(definition.Name, "_bp") != (definition.Unit == UnitRate) {
 			t.Errorf("the suffix of %s does not match its unit %q", definition.Name, definition.Unit)
 		}
+		if (definition.Source == SourceNone) != (definition.Grain == GrainNone) ||
+			(definition.Kind == KindCellSum) == (definition.Bounds == BoundsExact) {
+			t.Errorf("the source, grain and bound rule of %s do not match its kind %d", definition.Name, definition.Kind)
+		}
 		operands := definition.Operands
 		isDerived := definition.Kind == KindDifference || definition.Kind == KindRatio
 		if isDerived && (len(operands) != 2 || max(operands[0], operands[1]) >= id) || !isDerived && operands != nil {

@@ -102,7 +102,7 @@ func (n measureName) getDecimals(currencyDecimals int) int {
 
 func (n measureName) isRatio() bool {
 	id, found := measures.FindByName(n.measure)
-	return found && !id.IsAdditive()
+	return found && !measures.Definitions[id].IsAdditive()
 }
 
 // hasInput reports whether the measure is computed from any of inputs.

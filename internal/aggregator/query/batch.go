@@ -40,6 +40,16 @@ type Batch struct {
 	// Each query has a result or an error. A result has neither versions nor store lists.
 	Results []*model.Result
 	Errors  []error
+
+	workspace *scan.Workspace
+}
+
+// Release recycles the memory of the results, which must not be used afterward. Calling it is optional.
+func (b *Batch) Release() {
+	if b.workspace != nil {
+		b.workspace.Release()
+		b.Results, b.workspace = nil, nil
+	}
 }
 
 // batchRun is one attempt to answer a batch, under one chain revision. It takes up to three rounds: a read barrier
@@ -62,6 +72,8 @@ type batchRun struct {
 	unavailable model.StoreSet
 	// view qualifies the answer. setSnapshots sets it.
 	view *coverage.View
+	// workspace holds the results. It is nil until buildResults needs it.
+	workspace *scan.Workspace
 }
 
 // batchEntry is one query of a batch. Its other fields are invalid once err is set.
@@ -203,7 +215,7 @@ func (r *batchRun) computeBatch(ctx context.Context, knownTag uint64) (*Batch, e
 		return nil, err
 	}
 	now := r.readChainTime(ctx)
-	batch := &Batch{ChainRevision: r.revision.Catalog.Revision, Directory: r.revision.Directory}
+	batch := &Batch{ChainRevision: r.revision.Catalog.Revision, Directory: r.revision.Directory, workspace: r.workspace}
 	err := r.runWithPermit(ctx, budget.Interactive, func() {
 		batch.Tag, batch.StoreLists = r.computeTag(now), r.computeCoverage(now)
 		batch.Stores, batch.Versions = r.listVersions()
@@ -303,6 +315,9 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 	if slices.ContainsFunc(entries, func(entry *batchEntry) bool { return entry.memory.IsLarge() }) {
 		class = budget.Bulk
 	}
+	if r.workspace == nil {
+		r.workspace = scan.NewWorkspace()
+	}
 	err := r.runWithPermit(ctx, class, func() {
 		for index, entry := range entries {
 			t := sums[index].table
@@ -312,13 +327,13 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 			t.SetDoubts(r.view)
 			entry.postings, entry.leftOut, entry.err = sums[index].postings, sums[index].leftOut, sums[index].err
 			if entry.err == nil {
-				entry.result, entry.err = scan.BuildResult(t, entry.query.Output)
+				entry.result, entry.err = scan.BuildResult(t, entry.query.Output, r.workspace)
 			}
 			if entry.err == nil {
 				entry.result.ChainRevision = r.revision.Catalog.Revision
 			}
 			entry.hasUnallocated = t.HasUnallocated()
-			t.ReleaseRecords()
+			t.Release()
 			entry.memory.ReplaceWithResult(entry.result)
 		}
 	})

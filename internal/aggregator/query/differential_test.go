@@ -192,6 +192,7 @@ func (g *generator) describeBatch(nodeIndex int, queries []model.Query) string {
 	if err != nil {
 		return formatJSON(queries) + "\t" + err.Error()
 	}
+	defer batch.Release()
 	text := formatJSON(queries) + "\t"
 	text += formatJSON(batch.Stores, batch.Versions, batch.StoreLists, batch.ListWithheldDays())
 	for index, result := range batch.Results {

@@ -16,7 +16,7 @@ import (
 
 const (
 	// formatVersion is the first byte of each request and response. See docs/internals/formats/subquery.md.
-	formatVersion = 2
+	formatVersion = 3
 	// codeRevisionMismatch is the Refusal.Code of errRevisionMismatch.
 	codeRevisionMismatch = "revision_mismatch"
 )
@@ -135,7 +135,7 @@ func (x *execution) decodeSums(message *querypb.Sums, j job) (sums jobSums, err 
 	if err != nil {
 		return sums, err
 	}
-	if message.Table == nil {
+	if len(message.Table) == 0 {
 		return sums, decodeRefusal(message.Refusal)
 	}
 	sums.table, err = scan.DecodeTable(message.Table, j.plan, j.memory)

@@ -142,7 +142,7 @@ func (x *execution) buildResponse(request *querypb.Request, result *shardResult)
 			if sums.err == nil {
 				message.Table, sums.err = scan.EncodeTable(sums.table)
 			}
-			sums.table.ReleaseRecords()
+			sums.table.Release()
 		}
 		message.Refusal = encodeRefusal(sums.err)
 		response.Sums = append(response.Sums, message)

@@ -51,7 +51,7 @@ func replayResponse(c *testCluster, response []byte) ([]byte, *model.Result, err
 	if err != nil || gathered.sums == nil || gathered.sums[0].table == nil {
 		return node.request, nil, err
 	}
-	result, err := scan.BuildResult(gathered.sums[0].table, run.entries[0].query.Output)
+	result, err := scan.BuildResult(gathered.sums[0].table, run.entries[0].query.Output, scan.NewWorkspace())
 	return node.request, result, err
 }
 
@@ -81,7 +81,7 @@ func TestSubqueryFormatIsPinned(t *testing.T) {
 
 	request[0]++
 	_, err = c.nodes[0].HandlePeerRequest(t.Context(), request)
-	assertEqual(t, err.Error(), "sub-query message does not have format version 2")
+	assertEqual(t, err.Error(), "sub-query message does not have format version 3")
 }
 
 func TestKnownStatusIsNotSentAgain(t *testing.T) {

@@ -178,6 +178,7 @@ func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
 	if err != nil {
 		return "", err
 	}
+	defer batch.Release()
 	content := reply{mediaType: jsonMediaType, timing: batch.Timing, encode: func(writer io.Writer) error {
 		options := jsonreply.BatchOptions{KnownRevision: request.KnownRevision, IsPacked: format == packedFormat}
 		return jsonreply.WriteBatch(writer, batch, options)

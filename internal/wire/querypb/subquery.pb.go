@@ -585,8 +585,8 @@ func (x *Response) GetGapLists() [][]byte {
 type Sums struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Unset if the Spec selects none of the shards.
-	Table *Table `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// An encoded table, or empty if the Spec selects none of the shards.
+	Table []byte `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	// A bitmap of store codes.
 	PostedLateStores []uint64 `protobuf:"varint,3,rep,packed,name=posted_late_stores,json=postedLateStores,proto3" json:"posted_late_stores,omitempty"`
 	// A sale was posted across an end of the range.
@@ -634,7 +634,7 @@ func (x *Sums) GetRefusal() *Refusal {
 	return nil
 }
 
-func (x *Sums) GetTable() *Table {
+func (x *Sums) GetTable() []byte {
 	if x != nil {
 		return x.Table
 	}
@@ -924,122 +924,6 @@ func (x *GapList) GetCaveats() []int32 {
 	return nil
 }
 
-// Table holds the sums of some shards.
-type Table struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Buckets       []*TimeBucket          `protobuf:"bytes,1,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	Totals        []int64                `protobuf:"zigzag64,2,rep,packed,name=totals,proto3" json:"totals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Table) Reset() {
-	*x = Table{}
-	mi := &file_subquery_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Table) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Table) ProtoMessage() {}
-
-func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Table.ProtoReflect.Descriptor instead.
-func (*Table) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Table) GetBuckets() []*TimeBucket {
-	if x != nil {
-		return x.Buckets
-	}
-	return nil
-}
-
-func (x *Table) GetTotals() []int64 {
-	if x != nil {
-		return x.Totals
-	}
-	return nil
-}
-
-// TimeBucket holds the sums that share the values of all time dimensions.
-type TimeBucket struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Day, hour, hour of day and UTC hour.
-	Key         []int64  `protobuf:"zigzag64,1,rep,packed,name=key,proto3" json:"key,omitempty"`
-	StoreGroups []uint32 `protobuf:"varint,2,rep,packed,name=store_groups,json=storeGroups,proto3" json:"store_groups,omitempty"`
-	// One zigzag varint per accumulator of each store group's record.
-	Records       []byte `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimeBucket) Reset() {
-	*x = TimeBucket{}
-	mi := &file_subquery_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimeBucket) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimeBucket) ProtoMessage() {}
-
-func (x *TimeBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimeBucket.ProtoReflect.Descriptor instead.
-func (*TimeBucket) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *TimeBucket) GetKey() []int64 {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *TimeBucket) GetStoreGroups() []uint32 {
-	if x != nil {
-		return x.StoreGroups
-	}
-	return nil
-}
-
-func (x *TimeBucket) GetRecords() []byte {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
 var File_subquery_proto protoreflect.FileDescriptor
 
 const file_subquery_proto_rawDesc = "" +
@@ -1105,10 +989,10 @@ const file_subquery_proto_rawDesc = "" +
 	"\x04sums\x18\x04 \x03(\v2\x17.storesum.query.v1.SumsR\x04sums\x12/\n" +
 	"\x13barrier_nanoseconds\x18\x05 \x01(\x03R\x12barrierNanoseconds\x12+\n" +
 	"\x11queue_nanoseconds\x18\x06 \x01(\x03R\x10queueNanoseconds\x12\x1b\n" +
-	"\tgap_lists\x18\a \x03(\fR\bgapListsJ\x04\b\b\x10\t\"\x81\x02\n" +
+	"\tgap_lists\x18\a \x03(\fR\bgapListsJ\x04\b\b\x10\t\"\xe7\x01\n" +
 	"\x04Sums\x124\n" +
-	"\arefusal\x18\x01 \x01(\v2\x1a.storesum.query.v1.RefusalR\arefusal\x12.\n" +
-	"\x05table\x18\x02 \x01(\v2\x18.storesum.query.v1.TableR\x05table\x12,\n" +
+	"\arefusal\x18\x01 \x01(\v2\x1a.storesum.query.v1.RefusalR\arefusal\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\fR\x05table\x12,\n" +
 	"\x12posted_late_stores\x18\x03 \x03(\x04R\x10postedLateStores\x12(\n" +
 	"\x10is_posted_across\x18\x04 \x01(\bR\x0eisPostedAcross\x12;\n" +
 	"\bleft_out\x18\x05 \x03(\v2 .storesum.query.v1.LeftOutStoresR\aleftOut\"Z\n" +
@@ -1131,15 +1015,7 @@ const file_subquery_proto_rawDesc = "" +
 	"\x0fundated_returns\x18\a \x03(\x05R\x0eundatedReturns\"=\n" +
 	"\aGapList\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\x05R\aentries\x12\x18\n" +
-	"\acaveats\x18\x02 \x03(\x05R\acaveats\"X\n" +
-	"\x05Table\x127\n" +
-	"\abuckets\x18\x01 \x03(\v2\x1d.storesum.query.v1.TimeBucketR\abuckets\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x12R\x06totals\"[\n" +
-	"\n" +
-	"TimeBucket\x12\x10\n" +
-	"\x03key\x18\x01 \x03(\x12R\x03key\x12!\n" +
-	"\fstore_groups\x18\x02 \x03(\rR\vstoreGroups\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\fR\arecordsB4Z2github.com/storesum/storesum/internal/wire/querypbb\x06proto3"
+	"\acaveats\x18\x02 \x03(\x05R\acaveatsB4Z2github.com/storesum/storesum/internal/wire/querypbb\x06proto3"
 
 var (
 	file_subquery_proto_rawDescOnce sync.Once
@@ -1153,7 +1029,7 @@ func file_subquery_proto_rawDescGZIP() []byte {
 	return file_subquery_proto_rawDescData
 }
 
-var file_subquery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_subquery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_subquery_proto_goTypes = []any{
 	(*Spec)(nil),            // 0: storesum.query.v1.Spec
 	(*AttributeFilter)(nil), // 1: storesum.query.v1.AttributeFilter
@@ -1165,23 +1041,19 @@ var file_subquery_proto_goTypes = []any{
 	(*Refusal)(nil),         // 7: storesum.query.v1.Refusal
 	(*ShardStatus)(nil),     // 8: storesum.query.v1.ShardStatus
 	(*GapList)(nil),         // 9: storesum.query.v1.GapList
-	(*Table)(nil),           // 10: storesum.query.v1.Table
-	(*TimeBucket)(nil),      // 11: storesum.query.v1.TimeBucket
 }
 var file_subquery_proto_depIdxs = []int32{
-	2,  // 0: storesum.query.v1.Spec.top:type_name -> storesum.query.v1.Top
-	1,  // 1: storesum.query.v1.Spec.attribute_filters:type_name -> storesum.query.v1.AttributeFilter
-	7,  // 2: storesum.query.v1.Response.refusal:type_name -> storesum.query.v1.Refusal
-	5,  // 3: storesum.query.v1.Response.sums:type_name -> storesum.query.v1.Sums
-	7,  // 4: storesum.query.v1.Sums.refusal:type_name -> storesum.query.v1.Refusal
-	10, // 5: storesum.query.v1.Sums.table:type_name -> storesum.query.v1.Table
-	6,  // 6: storesum.query.v1.Sums.left_out:type_name -> storesum.query.v1.LeftOutStores
-	11, // 7: storesum.query.v1.Table.buckets:type_name -> storesum.query.v1.TimeBucket
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	2, // 0: storesum.query.v1.Spec.top:type_name -> storesum.query.v1.Top
+	1, // 1: storesum.query.v1.Spec.attribute_filters:type_name -> storesum.query.v1.AttributeFilter
+	7, // 2: storesum.query.v1.Response.refusal:type_name -> storesum.query.v1.Refusal
+	5, // 3: storesum.query.v1.Response.sums:type_name -> storesum.query.v1.Sums
+	7, // 4: storesum.query.v1.Sums.refusal:type_name -> storesum.query.v1.Refusal
+	6, // 5: storesum.query.v1.Sums.left_out:type_name -> storesum.query.v1.LeftOutStores
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_subquery_proto_init() }
@@ -1195,7 +1067,7 @@ func file_subquery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_subquery_proto_rawDesc), len(file_subquery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

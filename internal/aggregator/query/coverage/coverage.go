@@ -73,7 +73,7 @@ func (v *View) ComputeCoverage(answers []Answer, now ChainTime) StoreLists {
 // listBehindSince returns model.Coverage.BehindSince. It reads cohorts, since a store's status costs two cache misses.
 func (v *View) listBehindSince(behind model.StoreSet, now ChainTime) []int64 {
 	// earlierCounts holds, by word, the number of stores in the words before it.
-	earlierCounts, count := v.arena.Allocate(len(behind)), 0
+	earlierCounts, count := v.words.Allocate(len(behind))[:0], 0
 	for _, word := range behind {
 		earlierCounts, count = append(earlierCounts, uint64(count)), count+bits.OnesCount64(word)
 	}

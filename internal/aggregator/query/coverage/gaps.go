@@ -134,7 +134,7 @@ func (c *gapCollector) addBeforeRecording(days cell.DayRange, stores storeset.Sp
 	}
 	members := c.beforeRecording[days]
 	if members == nil {
-		members = c.arena.Allocate(available.GetWordCount())
+		members = c.words.Allocate(available.GetWordCount())[:0]
 	}
 	stores.AddTo(&members, available)
 	c.beforeRecording[days] = members
@@ -159,7 +159,7 @@ func (c *gapCollector) listGroups() (groups []GapGroup) {
 // listReportedGroups returns each reported gap with those of its stores that are in a scope whose ranges overlap it.
 func (c *gapCollector) listReportedGroups() []GapGroup {
 	// listed has the index of each gap, and the end of its stores in c.codes. A gap with all of its stores has none there.
-	listed := c.arena.Allocate(2 * len(c.index.gaps))
+	listed := c.words.Allocate(2 * len(c.index.gaps))[:0]
 	c.codes = c.codes[:0]
 	for index, gap := range c.index.gaps {
 		start, scopeCount, isWhole := len(c.codes), 0, false

@@ -7,6 +7,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/storeset"
+	"github.com/storesum/storesum/internal/arena"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -22,7 +23,7 @@ type View struct {
 	index *chainIndex
 	// scopes has an entry for each distinct stores and ranges. The entries beyond its length are spare.
 	scopes []*scopeDoubts
-	arena  storeset.Arena
+	words  arena.Arena[uint64]
 	// These buffers belong to ComputeCoverage.
 	zones []zoneTimes
 	codes []uint32
@@ -57,8 +58,8 @@ func (v *View) Release() {
 		}
 		*s = scopeDoubts{ranges: s.ranges[:0], flagged: s.flagged}
 	}
-	v.arena.Reset()
-	*v = View{scopes: v.scopes[:0], arena: v.arena, zones: v.zones, codes: v.codes}
+	v.words.Reset()
+	*v = View{scopes: v.scopes[:0], words: v.words, zones: v.zones, codes: v.codes}
 	viewPool.Put(v)
 }
 
@@ -82,7 +83,7 @@ func (v *View) getScopeDoubts(scope *layout.Scope) *scopeDoubts {
 	}
 	s, selected := *last, scope.Selection.StoreSet
 	s.selection, s.ranges, s.available = scope.Selection, append(s.ranges, scope.Ranges...), scope.Selection.Mask
-	absent := append(v.arena.Allocate(len(selected)), v.unavailable...)
+	absent := model.StoreSet(append(v.words.Allocate(len(selected))[:0], v.unavailable...))
 	for _, shard := range scope.Selection.Shards {
 		if v.statuses[shard.Code] == nil {
 			absent.AddAll(v.layout.Shards[shard.Code].StoreSet)
@@ -90,7 +91,7 @@ func (v *View) getScopeDoubts(scope *layout.Scope) *scopeDoubts {
 	}
 	s.absent = storeset.NewSparse(absent, selected)
 	if len(s.absent) > 0 {
-		available := append(v.arena.Allocate(len(selected)), selected...)
+		available := append(v.words.Allocate(len(selected))[:0], selected...)
 		for index := range min(len(available), len(absent)) {
 			available[index] &^= absent[index]
 		}
@@ -119,7 +120,7 @@ func (v *View) findSpans(flagged *layout.FlaggedDays, s *scopeDoubts, flag layou
 	if flag == layout.FlagMissing {
 		stores = s.selection.Mask
 	}
-	flagged.Reset(stores, s.ranges, &v.arena)
+	flagged.Reset(stores, s.ranges, &v.words)
 	addDays := func(kinds ...dayKind) {
 		for _, kind := range kinds {
 			for _, c := range index.days[kind] {

@@ -37,10 +37,11 @@ func (c *calendarCache) reserveBytes(byteCount int64) {
 
 // Calendar is a calendar.Calendar that several stores share, with a cache of the days that scans have read.
 type Calendar struct {
-	Rules calendar.Calendar
-	Index int
-	cache *calendarCache
-	days  sync.Map // cell.Day to *DayHours.
+	Rules                     calendar.Calendar
+	Index                     int
+	hasFallBackAcrossDayStart bool
+	cache                     *calendarCache
+	days                      sync.Map // cell.Day to *DayHours.
 	// slotChunks repeats DayHours.Slots densely, because each comparison of each shard reads those of all of its days.
 	slotChunks sync.Map // day/slotChunkDays to *[slotChunkDays]block.SlotSet.
 }
@@ -53,10 +54,14 @@ type DayHours struct {
 	end                          int64
 }
 
-// removeTimeZone returns rules in UTC if they name one time zone, since local labels then do not depend on it.
+// CanShareLabels reports whether an hour can have the local label of another business day's hour.
+func (c *Calendar) CanShareLabels() bool { return len(c.Rules) > 1 || c.hasFallBackAcrossDayStart }
+
+// removeTimeZone returns the rules in UTC if they name one time zone, since local labels then do not depend on it.
 // The exception is a fall-back across the day's start, after which one slot has another date than in UTC.
-func removeTimeZone(rules calendar.Calendar) calendar.Calendar {
-	if rules.HasFallBackAcrossDayStart() {
+func (c *Calendar) removeTimeZone() calendar.Calendar {
+	rules := c.Rules
+	if c.hasFallBackAcrossDayStart {
 		return rules
 	}
 	result := slices.Clone(rules)

@@ -85,27 +85,32 @@ func GetDayValue(catalog *chain.Catalog, d Dimension, day cell.Day) int64 {
 
 // FormatTime returns the label of a value of the time dimension d.
 func FormatTime(catalog *chain.Catalog, d Dimension, value int64) string {
+	return string(AppendTime(make([]byte, 0, 32), catalog, d, value))
+}
+
+// AppendTime appends the result of FormatTime.
+func AppendTime(label []byte, catalog *chain.Catalog, d Dimension, value int64) []byte {
 	switch d {
 	case DimensionHour:
-		return time.Unix(value, 0).UTC().Format("2006-01-02T15")
+		return time.Unix(value, 0).UTC().AppendFormat(label, "2006-01-02T15")
 	case DimensionHourOfDay:
-		return strconv.FormatInt(value, 10)
+		return strconv.AppendInt(label, value, 10)
 	case DimensionUTCHour:
-		return time.Unix(value, 0).UTC().Format(time.RFC3339)
+		return time.Unix(value, 0).UTC().AppendFormat(label, time.RFC3339)
 	case DimensionDayOfWeek:
-		return strings.ToLower(time.Weekday((catalog.WeekStart + int(value)) % cell.DaysPerWeek).String())
+		return append(label, strings.ToLower(time.Weekday((catalog.WeekStart+int(value))%cell.DaysPerWeek).String())...)
 	case DimensionMonth:
-		return fmt.Sprintf("%d-%02d", value/yearFactor, value%yearFactor)
+		return fmt.Appendf(label, "%d-%02d", value/yearFactor, value%yearFactor)
 	case DimensionFiscalWeek:
-		return fmt.Sprintf("FY%d-W%02d", value/yearFactor, value%yearFactor)
+		return fmt.Appendf(label, "FY%d-W%02d", value/yearFactor, value%yearFactor)
 	case DimensionFiscalPeriod:
-		return fmt.Sprintf("FY%d-P%02d", value/yearFactor, value%yearFactor)
+		return fmt.Appendf(label, "FY%d-P%02d", value/yearFactor, value%yearFactor)
 	case DimensionFiscalQuarter:
-		return fmt.Sprintf("FY%d-Q%d", value/yearFactor, value%yearFactor)
+		return fmt.Appendf(label, "FY%d-Q%d", value/yearFactor, value%yearFactor)
 	case DimensionFiscalYear:
-		return fmt.Sprintf("FY%d", value/yearFactor)
+		return fmt.Appendf(label, "FY%d", value/yearFactor)
 	}
-	return cell.Day(value).String()
+	return cell.Day(value).Time().AppendFormat(label, time.DateOnly)
 }
 
 // GetStoreDimension returns the labels of a dimension of stores, and a function that gives a selected store's code.

@@ -3,6 +3,7 @@ package layout
 import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/storeset"
+	"github.com/storesum/storesum/internal/arena"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -31,7 +32,7 @@ type FlaggedDays struct {
 	// days has a bit for each day of ranges in a span, from firstDay on.
 	days     model.StoreSet
 	firstDay cell.Day
-	arena    *storeset.Arena
+	words    *arena.Arena[uint64]
 	// union is the buffer of FindGroups.
 	union model.StoreSet
 }
@@ -41,10 +42,10 @@ type flaggedSpan struct {
 	stores storeset.Sparse
 }
 
-// Reset empties f, which will then hold store-days of stores and ranges. Its sets come from arena.
-func (f *FlaggedDays) Reset(stores storeset.Mask, ranges []cell.DayRange, arena *storeset.Arena) {
+// Reset empties f, which will then hold store-days of stores and ranges. Its sets come from words.
+func (f *FlaggedDays) Reset(stores storeset.Mask, ranges []cell.DayRange, words *arena.Arena[uint64]) {
 	clear(f.spans)
-	*f = FlaggedDays{stores: stores, spans: f.spans[:0], ranges: ranges, firstDay: cell.MaxDay, arena: arena}
+	*f = FlaggedDays{stores: stores, spans: f.spans[:0], ranges: ranges, firstDay: cell.MaxDay, words: words}
 	for _, days := range ranges {
 		f.firstDay = min(f.firstDay, days.First)
 	}
@@ -71,7 +72,7 @@ func (f *FlaggedDays) AddSpan(days cell.DayRange, stores storeset.Sparse) {
 func (f *FlaggedDays) markDays(first, last cell.Day) {
 	if f.days == nil {
 		wordCount := int(f.ranges[0].Last-f.firstDay)/64 + 1 // The first range is the latest.
-		f.days = append(f.arena.Allocate(wordCount), make([]uint64, wordCount)...)
+		f.days = f.words.AllocateZeros(wordCount)
 	}
 	for bit, end := int(first-f.firstDay), int(last-f.firstDay)+1; bit < end; bit = (bit | 63) + 1 {
 		f.days[bit/64] |= (1<<(end-bit) - 1) << (bit % 64)
@@ -127,12 +128,12 @@ func (f *FlaggedDays) FindGroups(selection *Selection, days DaySet) GroupSet {
 	case len(selection.GroupStores) == 1:
 		return firstGroupSet
 	case selection.groupSets == nil:
-		return GroupSet{f.uniteStores(f.arena.Allocate(f.stores.GetWordCount()), days), selection.GroupStores}
+		return GroupSet{f.uniteStores(f.words.Allocate(f.stores.GetWordCount())[:0], days), selection.GroupStores}
 	case f.union == nil:
-		f.union = f.arena.Allocate(f.stores.GetWordCount())
+		f.union = f.words.Allocate(f.stores.GetWordCount())[:0]
 	}
 	flagged := storeset.NewMask(f.uniteStores(f.union, days))
-	groups := f.arena.Allocate(len(selection.groupSets)/64 + 1)
+	groups := model.StoreSet(f.words.Allocate(len(selection.groupSets)/64 + 1)[:0])
 	for group, stores := range selection.groupSets {
 		if stores.Overlaps(flagged) {
 			groups.Add(uint32(group))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/storeset"
+	"github.com/storesum/storesum/internal/arena"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/chainfile"
@@ -37,7 +38,7 @@ func TestFlaggedDaysHaveExactlyTheStoreDaysOfTheirSpans(t *testing.T) {
 	l, random := newLayoutWithRegions(t, storeCount), rand.New(rand.NewPCG(1, 1))
 	drawDay := func(limit cell.Day) cell.Day { return cell.Day(random.IntN(int(limit))) }
 	var flagged FlaggedDays
-	var arena storeset.Arena
+	var words arena.Arena[uint64]
 	for round := range 600 {
 		offset := drawDay(dayCount / 2)
 		spec := &querypb.Spec{FirstDay: int32(offset + drawDay(20))}
@@ -45,8 +46,8 @@ func TestFlaggedDaysHaveExactlyTheStoreDaysOfTheirSpans(t *testing.T) {
 		spec.Dimensions = [...]uint32{0, 1 << DimensionRegion, 1 << DimensionStore}[round%3]
 		spec.Regions = [...][]uint32{nil, {0, 2}}[round%2]
 		scope := l.NewScope(spec, []cell.Day{offset})
-		arena.Reset()
-		flagged.Reset(scope.Selection.Mask, scope.Ranges, &arena)
+		words.Reset()
+		flagged.Reset(scope.Selection.Mask, scope.Ranges, &words)
 		rangesByStore := map[uint32][]cell.DayRange{}
 		for range random.IntN(12) { // Some are inverted, and some extend past the calendar.
 			code, first := random.Uint32N(storeCount), drawDay(dayCount)-2

@@ -11,6 +11,7 @@ import (
 	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/measures"
 	"github.com/storesum/storesum/internal/memo"
 )
 
@@ -33,6 +34,7 @@ type Layout struct {
 	// CategoryOrder lists the categories by id.
 	CategoryOrder []cell.Product
 	Columns       *sums.Columns
+	Measures      []measures.Definition
 
 	sharedSelections, listSelections memo.Cache[*Selection]
 }
@@ -70,7 +72,7 @@ func New(catalog *chain.Catalog) *Layout {
 		Categories:  newDictionary(catalog.Products, func(product *chain.Product) string { return product.ID }),
 	}
 	l.StoreGroups = newDictionary(catalog.StoreGroups, func(group *chain.StoreGroup) string { return group.ID })
-	l.Columns = sums.NewColumns(catalog)
+	l.Columns, l.Measures = sums.NewColumns(catalog), catalog.ListMeasures()
 	for _, id := range l.Categories.Labels {
 		l.CategoryOrder = append(l.CategoryOrder, l.Index.Categories[id])
 	}
@@ -142,6 +144,7 @@ func (l *Layout) addStores() {
 			}
 		}
 		c := &Calendar{Rules: rules, Index: len(cache.calendars) + 1, cache: cache}
+		c.hasFallBackAcrossDayStart = rules.HasFallBackAcrossDayStart()
 		cache.calendars = append(cache.calendars, c)
 		calendarsByFirstRule[rules[0]] = append(calendarsByFirstRule[rules[0]], c)
 		return c
@@ -159,7 +162,7 @@ func (l *Layout) addStores() {
 			Calendar:     internCalendar(store.Calendar),
 		}
 		if localCalendars[entry.Calendar] == nil {
-			localCalendars[entry.Calendar] = internCalendar(removeTimeZone(store.Calendar))
+			localCalendars[entry.Calendar] = internCalendar(entry.Calendar.removeTimeZone())
 		}
 		entry.localCalendar = localCalendars[entry.Calendar]
 		if store.Opened != nil {

@@ -10,48 +10,6 @@ import (
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
-// measure is a measures.ID, or measureComparedCount. Those below accumulatedMeasureCount are summed during the scan.
-type measure measures.ID
-
-const (
-	measureSales         = measure(measures.Sales)
-	measureUnits         = measure(measures.Units)
-	measureRefundCents   = measure(measures.RefundCents)
-	measureRefundUnits   = measure(measures.RefundUnits)
-	measureFootfall      = measure(measures.Footfall)
-	measureFoldedSales   = measure(measures.FoldedSales)
-	measureOwnCells      = measure(measures.OwnCells)
-	measureNet           = measure(measures.Net)
-	measureAverageBasket = measure(measures.AverageBasket)
-	measureReturnRate    = measure(measures.ReturnRate)
-	measureOwnCellRate   = measure(measures.OwnCellRate)
-	measureComparedCount = measure(measures.Count)
-
-	accumulatedMeasureCount = measureNet
-	standardMeasureCount    = measureFoldedSales
-)
-
-var measureNames = append(measures.ListNames(), "compared_count")
-
-// getInputs returns the bits of querypb.Spec.Measures that m needs.
-func (m measure) getInputs() uint32 {
-	switch m {
-	case measureOwnCellRate:
-		return 1<<measureOwnCells | 1<<measureOwnCellRate
-	case measureComparedCount:
-		return 0
-	}
-	return uint32(measures.ID(m).GetInputs())
-}
-
-func (m measure) hasKind(kind measures.Kind) bool {
-	return m < measureComparedCount && measures.Definitions[m].Kind == kind
-}
-
-func (m measure) describesFolding() bool { return m.hasKind(measures.KindFolding) }
-
-func (m measure) isAdditive() bool { return m == measureComparedCount || measures.ID(m).IsAdditive() }
-
 // statistic is an index into statisticSuffixes. Those before statisticChange are the sum over one side.
 type statistic int8
 
@@ -68,6 +26,10 @@ const (
 	statisticShare
 )
 
+func (s statistic) isRelativeChange() bool {
+	return s == statisticRelativeChange || s == statisticRelativeTotalChange
+}
+
 var statisticSuffixes = []string{
 	"", "_current", "_previous", "_current_total", "_previous_total",
 	"_change", "_change_bp", "_total_change", "_total_change_bp", "_share_bp",
@@ -82,125 +44,104 @@ const (
 	boundHigh
 )
 
+const maxComparisons = 2
+
 var (
 	boundSuffixes      = []string{"", "_low", "_high"}
-	comparisonSuffixes = [...]string{"", "_2"}
+	comparisonSuffixes = [maxComparisons]string{"", "_2"}
 )
 
-// comparisonOperand selects the cells that an accumulator sums. Its value is a bit position in querypb.Spec.
-type comparisonOperand int
+// side selects the cells that an accumulator sums: a statistic before statisticChange, of one comparison.
+type side struct {
+	statistic  statistic
+	comparison int
+}
+
+// sideIndex numbers the sides. Its value is a bit position in querypb.Spec.
+type sideIndex int
 
 const (
 	// sideAll has every cell of the range. The sides of each comparison follow, in the order of their statistics.
-	sideAll            comparisonOperand = 0
-	sidesPerComparison                   = int(statisticPreviousTotal)
-	sideCount                            = comparisonOperand(1 + len(comparisonSuffixes)*sidesPerComparison)
+	sideAll            sideIndex = 0
+	sidesPerComparison           = int(statisticPreviousTotal)
+	sideCount                    = sideIndex(1 + maxComparisons*sidesPerComparison)
 )
 
-// getSide returns the side that a statistic before statisticChange sums.
-func getSide(s statistic, comparison int) comparisonOperand {
-	if s == statisticValue {
+func (s side) getIndex() sideIndex {
+	if s.statistic == statisticValue {
 		return sideAll
 	}
-	return comparisonOperand(comparison*sidesPerComparison + int(s))
+	return sideIndex(s.comparison*sidesPerComparison + int(s.statistic))
 }
 
-// getOperands returns the statistics that s is computed from. They are equal unless s is a change.
-func (s statistic) getOperands() (current, previous statistic) {
-	switch s {
-	case statisticChange, statisticRelativeChange:
-		return statisticCurrent, statisticPrevious
-	case statisticTotalChange, statisticRelativeTotalChange:
-		return statisticCurrentTotal, statisticPreviousTotal
-	case statisticShare:
-		return statisticValue, statisticValue
+func (s side) isEarlier() bool {
+	return s.statistic == statisticPrevious || s.statistic == statisticPreviousTotal
+}
+
+// getRangeIndex returns the index of the side's days in Scope.Ranges.
+func (s side) getRangeIndex() int {
+	if s.isEarlier() {
+		return 1 + s.comparison
 	}
-	return s, s
+	return 0
 }
 
 // outputColumn is a measure column of a result.
 type outputColumn struct {
-	measure    measure
+	measure    *measure
 	statistic  statistic
-	comparison int
 	bound      bound
+	comparison int
 }
 
-const (
-	statisticCount = int(statisticShare) + 1
-	boundCount     = int(boundHigh) + 1
-	// columnCount is the number of values of outputColumn, including those that are not defined.
-	columnCount = int(measureComparedCount+1) * statisticCount * len(comparisonSuffixes) * boundCount
-)
-
-// getIndex returns a distinct number below columnCount.
-func (c outputColumn) getIndex() int {
-	index := int(c.measure)*statisticCount + int(c.statistic)
-	return (index*len(comparisonSuffixes)+c.comparison)*boundCount + int(c.bound)
+// getSides returns those that c is computed from. They are equal unless it is a change.
+func (c outputColumn) getSides() (current, previous side) {
+	switch c.statistic {
+	case statisticChange, statisticRelativeChange:
+		return side{statisticCurrent, c.comparison}, side{statisticPrevious, c.comparison}
+	case statisticTotalChange, statisticRelativeTotalChange:
+		return side{statisticCurrentTotal, c.comparison}, side{statisticPreviousTotal, c.comparison}
+	case statisticShare:
+		return side{}, side{}
+	}
+	return side{c.statistic, c.comparison}, side{c.statistic, c.comparison}
 }
-
-func (c outputColumn) getName() string { return columnNames[c.getIndex()] }
 
 func (c outputColumn) needsComparison() bool {
-	return c.measure == measureComparedCount || c.statistic != statisticValue && c.statistic != statisticShare
+	return c.measure == comparedCount || c.statistic != statisticValue && c.statistic != statisticShare
 }
 
 func (c outputColumn) isDefined() bool {
-	if c.measure == measureComparedCount {
+	if c.measure == comparedCount {
 		return c.statistic == statisticValue && c.bound == boundNone
 	}
-	return (c.comparison == 0 || c.needsComparison()) && (c.measure.isAdditive() || c.statistic != statisticShare)
-}
-
-// columnsByName has the defined columns, and columnNames the name of every column, by its index.
-var columnsByName, columnNames = indexColumns()
-
-func indexColumns() (columns map[string]outputColumn, names [columnCount]string) {
-	columns = map[string]outputColumn{}
-	for m := range measure(len(measureNames)) {
-		for s := range statistic(statisticCount) {
-			for index := range len(comparisonSuffixes) * boundCount {
-				c := outputColumn{m, s, index / boundCount, bound(index % boundCount)}
-				name := measureNames[m] + statisticSuffixes[s] + boundSuffixes[c.bound] + comparisonSuffixes[c.comparison]
-				names[c.getIndex()] = name
-				if c.isDefined() {
-					columns[name] = c
-				}
-			}
-		}
-	}
-	return columns, names
+	return (c.comparison == 0 || c.needsComparison()) && (c.measure.isAdditive || c.statistic != statisticShare)
 }
 
 // addInputs makes spec compute what the column needs.
 func (c outputColumn) addInputs(spec *querypb.Spec) {
-	current, previous := c.statistic.getOperands()
-	spec.Measures |= c.measure.getInputs()
-	spec.Sides |= 1<<getSide(current, c.comparison) | 1<<getSide(previous, c.comparison)
+	current, previous := c.getSides()
+	spec.Measures |= c.measure.inputs
+	spec.Sides |= 1<<current.getIndex() | 1<<previous.getIndex()
 	// Only the folded sums tell a side that is folded from one that sold nothing.
 	dimensions := layout.DimensionSet(spec.Dimensions)
 	canBeFolded := len(spec.Departments)+len(spec.Categories) > 0 || spec.Hours != 0 ||
 		dimensions&(layout.ProductDimensions|layout.HourDimensions) != 0
 	spec.HasBounds = spec.HasBounds || c.bound != boundNone || canBeFolded && spec.CompareDays != 0
 	hasCategories := len(spec.Categories) > 0 || dimensions.Has(layout.DimensionCategory)
-	if hasCategories && spec.Hours == 0 && dimensions&layout.HourDimensions == 0 {
-		spec.Measures |= excludedSalesBit
-	}
 	isChange := current != previous && hasCategories
 	if (isChange || c.statistic == statisticShare && len(spec.Categories) > 0) && !c.measure.describesFolding() {
-		spec.Measures, spec.HasBounds = spec.Measures|measureOwnCellRate.getInputs(), true // See hasEnoughOwnCells.
+		spec.Measures, spec.HasBounds = spec.Measures|1<<measures.OwnCellRate, true // See hasEnoughOwnCells.
 	}
 }
 
-var selectableMeasures = strings.Join(measureNames[:measureComparedCount], ", ")
-
 // resolveColumn returns the column that a field of a query names.
-func resolveColumn(field, name string, spec *querypb.Spec) (outputColumn, error) {
-	column, found := columnsByName[strings.TrimPrefix(name, "-")]
+func (s *measureSet) resolveColumn(field, name string, spec *querypb.Spec) (outputColumn, error) {
+	column, found := s.columnsByName[strings.TrimPrefix(name, "-")]
 	switch {
 	case !found || name[0] == '-' && field != "order_by":
 		return column, newInvalidError("%s has the unknown column %q; use %s, or one of them with a suffix such as "+
-			"_share_bp, _change_bp or _high", field, name, selectableMeasures)
+			"_share_bp, _change_bp or _high", field, name, s.names)
 	case column.needsComparison() && column.comparison >= len(listOffsets(spec)):
 		missing := [...]string{"compare_days", "also_compare_days"}[column.comparison]
 		return column, newInvalidError("%s has %q, which needs %s", field, name, missing)
@@ -210,55 +151,70 @@ func resolveColumn(field, name string, spec *querypb.Spec) (outputColumn, error)
 }
 
 // resolveColumns needs the other fields of spec.
-func resolveColumns(query *model.Query, spec *querypb.Spec, output *Presentation) (err error) {
+func (s *measureSet) resolveColumns(query *model.Query, spec *querypb.Spec, output *Presentation) (err error) {
 	if len(query.Columns) > 0 && (len(query.Measures) > 0 || query.Bounds) {
 		return newInvalidError("columns lists all of the result's columns; remove measures and bounds")
 	}
-	output.columns = make([]outputColumn, 0, min(len(query.Columns), len(columnsByName)))
-	var isListed [columnCount]bool
+	output.columns = make([]outputColumn, 0, min(len(query.Columns), len(s.columnsByName)))
 	for _, name := range query.Columns {
-		column, err := resolveColumn("columns", name, spec)
+		column, err := s.resolveColumn("columns", name, spec)
 		if err != nil {
 			return err
 		}
-		if isListed[column.getIndex()] {
+		if slices.Contains(output.columns, column) {
 			return newInvalidError("columns lists %q twice", name)
 		}
-		output.columns, isListed[column.getIndex()] = append(output.columns, column), true
+		output.columns = append(output.columns, column)
 		spec.HasFoldedRows = spec.HasFoldedRows || column.bound != boundNone
 	}
 	spec.HasFoldedRows, spec.HasBounds = spec.HasFoldedRows || query.Bounds, spec.HasBounds || query.Bounds
 	if len(query.Columns) == 0 {
-		output.columns, err = expandMeasures(query, spec)
+		output.columns, err = s.expandMeasures(query, spec)
+	}
+	output.columnNames = make([]string, len(output.columns))
+	for index, column := range output.columns {
+		output.columnNames[index] = s.namesByColumn[column]
 	}
 	if err != nil || query.OrderBy == "" {
 		return err
 	}
-	column, err := resolveColumn("order_by", query.OrderBy, spec)
-	output.orderBy, output.isDescending = &column, query.OrderBy[0] == '-'
+	column, err := s.resolveColumn("order_by", query.OrderBy, spec)
+	if err == nil {
+		output.orderBy, output.isDescending = &column, query.OrderBy[0] == '-'
+	}
 	return err
 }
 
-// expandMeasures returns the columns of a query that lists measures, or none: their values, each comparison, and
-// bounds.
-func expandMeasures(query *model.Query, spec *querypb.Spec) (columns []outputColumn, err error) {
-	names := query.Measures
-	if len(names) == 0 {
-		names = measureNames[:standardMeasureCount]
+// listValueColumns returns the value of each measure in names or, if that is empty, of each default one.
+func (s *measureSet) listValueColumns(names []string) (columns []outputColumn, err error) {
+	for _, m := range s.list {
+		if m.IsDefault && len(names) == 0 {
+			columns = append(columns, outputColumn{measure: m})
+		}
 	}
 	for _, name := range names {
-		column := outputColumn{measure: measure(slices.Index(measureNames[:measureComparedCount], name))}
-		if column.measure < 0 {
-			return nil, newInvalidError("measures has the unknown measure %q; use %s", name, selectableMeasures)
+		column := outputColumn{measure: s.findMeasure(name)}
+		if column.measure == nil {
+			return nil, newInvalidError("measures has the unknown measure %q; use %s", name, s.names)
 		}
 		if slices.Contains(columns, column) {
 			return nil, newInvalidError("measures lists %q twice", name)
 		}
 		columns = append(columns, column)
 	}
-	values := slices.Clip(columns)
+	return columns, nil
+}
+
+// expandMeasures returns the columns of a query that lists measures, or none: their values, each comparison, and
+// bounds.
+func (s *measureSet) expandMeasures(query *model.Query, spec *querypb.Spec) ([]outputColumn, error) {
+	values, err := s.listValueColumns(query.Measures)
+	if err != nil {
+		return nil, err
+	}
+	columns, ownCells := slices.Clip(values), s.list[measures.OwnCells]
 	for comparison := range listOffsets(spec) {
-		columns = appendComparisonColumns(columns, values, comparison)
+		columns = appendComparisonColumns(columns, values, ownCells, comparison)
 	}
 	// Without a filter, the folded cells have rows of their own. With one, only bounds show what a row may lack.
 	hasBounds := query.Bounds || len(spec.Departments)+len(spec.Categories) > 0 || spec.Hours != 0
@@ -269,17 +225,17 @@ func expandMeasures(query *model.Query, spec *querypb.Spec) (columns []outputCol
 	}
 	hasCategoryRows := len(spec.Categories) == 1 || layout.DimensionSet(spec.Dimensions).Has(layout.DimensionCategory)
 	for _, column := range columns {
-		if column.measure != measureOwnCells || hasCategoryRows || slices.Contains(names, measureNames[measureOwnCells]) {
+		if column.measure != ownCells || hasCategoryRows || slices.Contains(query.Measures, ownCells.Name) {
 			column.addInputs(spec)
 		}
 	}
 	return columns, nil
 }
 
-func appendComparisonColumns(columns, values []outputColumn, comparison int) []outputColumn {
-	appendColumn := func(m measure, s statistic, b bound) { columns = append(columns, outputColumn{m, s, comparison, b}) }
+func appendComparisonColumns(columns, values []outputColumn, ownCells *measure, comparison int) []outputColumn {
+	appendColumn := func(m *measure, s statistic, b bound) { columns = append(columns, outputColumn{m, s, b, comparison}) }
 	for _, value := range values {
-		if value.measure == measureOwnCells {
+		if value.measure == ownCells {
 			continue
 		}
 		appendColumn(value.measure, statisticCurrent, boundNone)
@@ -288,8 +244,8 @@ func appendComparisonColumns(columns, values []outputColumn, comparison int) []o
 			appendColumn(value.measure, statisticChange, b)
 		}
 	}
-	appendColumn(measureComparedCount, statisticValue, boundNone)
-	appendColumn(measureOwnCells, statisticCurrent, boundNone)
-	appendColumn(measureOwnCells, statisticPrevious, boundNone)
+	appendColumn(comparedCount, statisticValue, boundNone)
+	appendColumn(ownCells, statisticCurrent, boundNone)
+	appendColumn(ownCells, statisticPrevious, boundNone)
 	return columns
 }

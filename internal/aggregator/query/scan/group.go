@@ -28,7 +28,7 @@ type Group struct {
 	hasWeeks bool
 }
 
-// columnPlan says which columns a group reads, and where they go. Groups with the same products and records share it.
+// columnPlan says which columns a group reads, and where they go. Groups with the same products and measures share it.
 type columnPlan struct {
 	columns, undatedColumns *sums.ColumnList
 	routes                  []routes // Aligned with Group.plans.
@@ -73,11 +73,8 @@ func (g *Group) planReads() {
 	for _, p := range g.plans {
 		key = append(binary.AppendUvarint(key, uint64(len(p.productKey))), p.productKey...)
 		key = append(key, byte(p.inputMeasures))
-		for _, offset := range p.sideOffsets {
-			key = binary.AppendVarint(key, int64(offset))
-		}
 		g.measures |= p.inputMeasures
-		g.hasWeeks = g.hasWeeks || p.usesWeeks()
+		g.hasWeeks = g.hasWeeks || p.usesWeeks
 		for s := range sideCount {
 			if p.needsSide(s) {
 				g.sides |= 1 << s
@@ -94,7 +91,7 @@ func (g *Group) planReads() {
 }
 
 func (g *Group) buildColumnPlan() (_ *columnPlan, byteCount int) {
-	const columnBytes, transferBytes = 96, 16
+	const columnBytes, targetBytes = 96, 40
 	columns := g.plans[0].layout.Columns
 	measures := make([]block.MeasureSet, columns.GetCount())
 	for _, p := range g.plans {
@@ -104,11 +101,11 @@ func (g *Group) buildColumnPlan() (_ *columnPlan, byteCount int) {
 	}
 	c := &columnPlan{columns: columns.NewList(measures)}
 	c.undatedColumns = c.columns.SelectUndated()
-	for index, p := range g.plans {
+	for _, p := range g.plans {
 		c.routes = append(c.routes, p.planRoutes(c))
-		byteCount += transferBytes * cap(c.routes[index].transfers)
+		byteCount += targetBytes * len(p.targets) // The routes keep the targets too.
 	}
 	return c, byteCount + columnBytes*len(measures)
 }
 
-func (g *Group) needsSide(s comparisonOperand) bool { return g.sides>>s&1 != 0 }
+func (g *Group) needsSide(s sideIndex) bool { return g.sides>>s&1 != 0 }

@@ -20,10 +20,6 @@ func newInterval(value, hidden int64) interval {
 	return interval{value, value + min(0, hidden), value + max(0, hidden)}
 }
 
-func (a interval) widen(margin int64) interval {
-	return interval{a.value, a.low - margin, a.high + margin}
-}
-
 func (a interval) getBound(b bound) int64 {
 	switch b {
 	case boundLow:
@@ -34,24 +30,11 @@ func (a interval) getBound(b bound) int64 {
 	return a.value
 }
 
-// getOrderValue is getBound, except that an interval without either bound is ordered by its value. Otherwise no open or
-// unverified row would reach the top of a ranking by a bound.
-func (a interval) getOrderValue(b bound) int64 {
-	if a.low == model.Null && a.high == model.Null {
-		return a.value
-	}
-	return a.getBound(b)
-}
-
 func subtractValues(a, b int64) int64 {
 	if a == model.Null || b == model.Null {
 		return model.Null
 	}
 	return a - b
-}
-
-func (a interval) subtract(b interval) interval {
-	return interval{subtractValues(a.value, b.value), subtractValues(a.low, b.high), subtractValues(a.high, b.low)}
 }
 
 // divideValues returns scale*a/b, rounded to the nearest integer. It is null unless b is positive and the result fits.
@@ -83,22 +66,4 @@ func (a interval) divide(b interval, scale int64) interval {
 		highDivisor = b.high
 	}
 	return interval{value, divideValues(a.low, lowDivisor, scale), divideValues(a.high, highDivisor, scale)}
-}
-
-func fillIntervals(results []interval, value interval) {
-	for index := range results {
-		results[index] = value
-	}
-}
-
-func subtractIntervals(results, a, b []interval) {
-	for index := range results {
-		results[index] = a[index].subtract(b[index])
-	}
-}
-
-func divideIntervals(results, a, b []interval, scale int64) {
-	for index := range results {
-		results[index] = a[index].divide(b[index], scale)
-	}
 }

@@ -41,13 +41,15 @@ func TestResultOverRowLimitIsRefused(t *testing.T) {
 	p, output := planQuery(t, newSingleStorePlanner(t), &model.Query{
 		From: "2027-01-01", To: "2027-01-01", GroupBy: []string{"category"}, Measures: []string{model.MeasureSalesCents},
 	})
-	p.productGroups, p.recordSize, p.pairCountsOffset = make([]productGroup, MaxRows+1), MaxRows+1, MaxRows+1
+	p.productGroups, p.categoryCodes = make([]productGroup, MaxRows+1), make([]uint32, MaxRows+1)
+	p.groupCount, p.recordSize = MaxRows+1, MaxRows+1
 	table := NewTable(p, NewMemoryReservation(admitRequest(t, budget.New(4, nil))))
-	copy(table.getRecord(table.getBucket(timeKey{}), 0), slices.Repeat([]int64{1}, p.recordSize))
-	_, err := BuildResult(table, output)
+	table.findRecord(recordKey{bucket: table.findBucket(timeKey{})})
+	copy(table.getAccumulator(0), slices.Repeat([]int64{1}, p.groupCount))
+	_, err := BuildResult(table, output, NewWorkspace())
 	assertRefusal(t, err, refusal.TooManyRows, "2000001 rows")
 	output.limit = 10
-	result, err := BuildResult(table, output)
+	result, err := BuildResult(table, output, NewWorkspace())
 	if err != nil || result.RowCount != 10 || result.GetTotal("sales_cents") != MaxRows+1 {
 		t.Errorf("with a limit, got error %v, expected 10 rows and the total of all rows", err)
 	}

@@ -5,8 +5,6 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
-	"github.com/storesum/storesum/internal/cell"
 )
 
 const (
@@ -51,14 +49,7 @@ func (m *MemoryReservation) CheckLimits() error {
 
 // MayBeLarge reports whether the plan's table can exceed largeTableBytes.
 func (p *Plan) MayBeLarge() bool {
-	bucketCount := len(p.periodStarts)
-	if p.dimensions&(layout.DailyDimensions|layout.HourDimensions) != 0 {
-		bucketCount = int(p.Last-p.First) + 1
-	}
-	if p.dimensions&layout.HourDimensions != 0 {
-		bucketCount *= cell.HoursPerDay
-	}
-	return 8*p.recordSize*len(p.Selection.GroupStores) > largeTableBytes/bucketCount
+	return p.estimateRecordCount() > largeTableBytes/max(1, 8*p.recordSize)
 }
 
 func (m *MemoryReservation) IsLarge() bool { return m.usedBytes.Load() > largeTableBytes }

@@ -21,7 +21,8 @@ var ErrInvalidSpec = errors.New("malformed spec in a sub-query request")
 // Planner plans the queries of one layout. Each of its caches is bounded in bytes, and holds only what follows from the
 // layout and the key, never a sum. It is safe for concurrent use.
 type Planner struct {
-	layout *layout.Layout
+	layout   *layout.Layout
+	measures *measureSet
 	// queries is keyed by QueryDigest, and plans by the encoded spec.
 	queries      memo.Cache[*ResolvedQuery]
 	plans        memo.Cache[*Plan]
@@ -30,7 +31,9 @@ type Planner struct {
 }
 
 // NewPlanner returns a Planner with empty caches.
-func NewPlanner(l *layout.Layout) *Planner { return &Planner{layout: l} }
+func NewPlanner(l *layout.Layout) *Planner {
+	return &Planner{layout: l, measures: newMeasureSet(l.Measures)}
+}
 
 // ResolvedQuery is a query that has been validated, and divided into what every node and what only the coordinator
 // needs. It is immutable.
@@ -52,7 +55,7 @@ func (p *Planner) ResolveQuery(
 ) (*ResolvedQuery, error) {
 	resolve := func() (*ResolvedQuery, int) {
 		r := &ResolvedQuery{}
-		r.Spec, r.Output, r.err = resolveQuery(p.layout, query, func() cell.Day {
+		r.Spec, r.Output, r.err = p.resolveQuery(query, func() cell.Day {
 			r.today, r.usesToday = getToday(), true
 			return r.today
 		})
@@ -112,13 +115,13 @@ func (p *Planner) PlanWholeChain() *Plan {
 func (p *Planner) GetPlan(encodedSpec []byte) (*Plan, error) {
 	cached := p.plans.GetValue(encodedSpec, func() (*Plan, int) {
 		spec, encoded := &querypb.Spec{}, slices.Clone(encodedSpec)
-		if proto.Unmarshal(encoded, spec) != nil || !isValidSpec(p.layout, spec) {
+		if proto.Unmarshal(encoded, spec) != nil || !p.isValidSpec(spec) {
 			return nil, 0
 		}
 		// The selection and the product plan have caches of their own. A reference would keep them beyond those limits.
 		plan := p.buildPlan(spec, encoded)
 		plan.Selection, plan.productPlan = nil, productPlan{productKey: plan.productKey}
-		return plan, 2*estimateSpecBytes(encoded) + 4*len(plan.periodStarts)
+		return plan, 1024 + 2*estimateSpecBytes(encoded) + 4*len(plan.periodStarts)
 	})
 	if cached == nil {
 		return nil, ErrInvalidSpec

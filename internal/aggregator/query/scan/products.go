@@ -7,6 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/measures"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
@@ -22,9 +23,11 @@ type productPlan struct {
 	// hasCategoryRows is set if each row with a non-null category is about one category.
 	hasCategoryRows  bool
 	isSingleCategory bool
-	// needsStoreFootfall is set if the total has a footfall that the rows do not sum to.
-	needsStoreFootfall bool
-	productGroups      []productGroup
+	// needsStoreBaskets is set if the total has baskets that the rows do not sum to.
+	needsStoreBaskets bool
+	productGroups     []productGroup
+	// departmentCodes and categoryCodes repeat those of productGroups as columns.
+	departmentCodes, categoryCodes []uint32
 	// categoryGroups holds, by product, 1 + the group of a category inside the filter, or 0. It needs hasProducts.
 	categoryGroups []int32
 	// hiddenGroupCount is 0 without bounds. The first hidden group has the cells without an hour.
@@ -48,15 +51,25 @@ type columnTarget struct {
 	group int32
 	// hiddenGroup is 0, or the hidden group that also gets the sums.
 	hiddenGroup int32
-	// isCategory is set if column is that of one category.
-	isCategory bool
+	kind        targetKind
 }
+
+// targetKind says which measures a column of the sums has.
+type targetKind uint8
+
+const (
+	// productsTarget is a column of several products, or of a folded one.
+	productsTarget targetKind = iota
+	categoryTarget
+	refundsPaidTarget
+	targetKindCount
+)
 
 const (
 	// unallocatedGroup is for a column that only overlaps the filter.
 	unallocatedGroup = -1
-	// storeFootfallGroup is for the column that is read only for needsStoreFootfall.
-	storeFootfallGroup = -2
+	// storeBasketsGroup is for the column that is read only for needsStoreBaskets.
+	storeBasketsGroup = -2
 )
 
 // productPlanner holds the temporary state of buildProductPlan.
@@ -71,7 +84,9 @@ type productPlanner struct {
 // buildProductSpec returns the fields of the spec that its productPlan depends on.
 func (p *Plan) buildProductSpec() *querypb.Spec {
 	return &querypb.Spec{
-		Dimensions: p.Spec.Dimensions & uint32(layout.ProductDimensions), Measures: p.Spec.Measures,
+		Dimensions: p.Spec.Dimensions & uint32(layout.ProductDimensions),
+		Measures: min(1, p.Spec.Measures&p.measures.refunds)<<measures.RefundCents |
+			min(1, p.Spec.Measures&p.measures.baskets)<<measures.Footfall,
 		Departments: p.Spec.Departments, Categories: p.Spec.Categories,
 		HasBounds: p.Spec.HasBounds, RefundsByReturnDate: p.Spec.RefundsByReturnDate,
 	}
@@ -79,10 +94,10 @@ func (p *Plan) buildProductSpec() *querypb.Spec {
 
 // getProductPlan returns the productPlan of p.productKey, which queries with the same products share.
 func (p *Plan) getProductPlan() productPlan {
-	const groupBytes, targetBytes = 56, 16
+	const groupBytes, targetBytes = 64, 16
 	return p.planner.productPlans.GetValue(p.productKey, func() (productPlan, int) {
 		spec := p.buildProductSpec() // The shared plan has no field that the key lacks.
-		shared := &Plan{layout: p.layout, Spec: spec, dimensions: layout.DimensionSet(spec.Dimensions)}
+		shared := &Plan{layout: p.layout, measures: p.measures, Spec: spec, dimensions: layout.DimensionSet(spec.Dimensions)}
 		shared.productKey = p.productKey
 		shared.buildProductPlan()
 		return shared.productPlan,
@@ -107,12 +122,16 @@ func (p *Plan) buildProductPlan() {
 	// Refunds paid have no category, so they go where the last target does, which may contain any.
 	if p.Spec.RefundsByReturnDate && p.needsRefunds() && len(p.targets) > 0 {
 		target := p.targets[len(p.targets)-1]
-		target.column, target.isCategory = sums.RefundsPaid, false
+		target.column, target.kind = sums.RefundsPaid, refundsPaidTarget
 		p.targets = append(p.targets, target)
 	}
-	p.needsStoreFootfall = p.needsMeasure(measureFootfall) && p.hasProducts && !p.hasProductFilter
-	if p.needsStoreFootfall {
-		p.targets = append(p.targets, columnTarget{column: sums.AllProducts, group: storeFootfallGroup})
+	p.needsStoreBaskets = p.Spec.Measures&p.measures.baskets != 0 && p.hasProducts && !p.hasProductFilter
+	if p.needsStoreBaskets {
+		p.targets = append(p.targets, columnTarget{column: sums.AllProducts, group: storeBasketsGroup})
+	}
+	for _, group := range p.productGroups {
+		p.departmentCodes = append(p.departmentCodes, group.department)
+		p.categoryCodes = append(p.categoryCodes, group.category)
 	}
 }
 
@@ -132,12 +151,7 @@ func (p *productPlanner) getSharedGroup(department uint32) int32 {
 	return *shared - 1
 }
 
-// readsDepartments reports whether the columns of whole departments can take the place of their products.
-func (p *Plan) readsDepartments() bool {
-	return len(p.Spec.Categories) == 0 && !p.dimensions.Has(layout.DimensionCategory)
-}
-
-// addCategories adds the targets of the categories inside the filter.
+// addCategories adds the targets of the categories inside the filter. Whole departments take their place if they can.
 func (p *productPlanner) addCategories() {
 	l, selectedCount := p.layout, 0
 	p.categoryGroups = make([]int32, len(l.Catalog.Products))
@@ -151,11 +165,12 @@ func (p *productPlanner) addCategories() {
 		selectedCount++
 		target := columnTarget{column: l.Columns.GetProductColumn(product), group: p.addCategoryGroup(product)}
 		p.categoryGroups[product] = target.group + 1
-		target.isCategory = !p.readsDepartments()
-		if p.readsDepartments() {
+		if p.readsCategories() {
+			target.kind = categoryTarget
+		} else {
 			target.column = sums.GetDepartmentColumn(department)
 		}
-		if !p.readsDepartments() || !hasTarget[department] {
+		if p.readsCategories() || !hasTarget[department] {
 			p.targets, hasTarget[department] = append(p.targets, target), true
 		}
 	}
@@ -201,7 +216,7 @@ func (p *productPlanner) addFoldedColumn(column sums.Column, members []cell.Prod
 			department = model.NullCode
 		}
 	}
-	if insideCount == 0 || p.readsDepartments() && department != model.NullCode {
+	if insideCount == 0 || !p.readsCategories() && department != model.NullCode {
 		return
 	}
 	target := columnTarget{column: column, group: unallocatedGroup}
@@ -230,7 +245,5 @@ func (p *productPlanner) addHiddenGroup(group, hiddenGroup int32) {
 	}
 }
 
-// getHiddenOffset returns the position of a hidden group in a record.
-func (p *Plan) getHiddenOffset(hiddenGroup int32) int {
-	return (len(p.productGroups) + int(hiddenGroup)) * p.groupWidth
-}
+// getHiddenGroup returns the index of a hidden group among all groups of a record.
+func (p *Plan) getHiddenGroup(hiddenGroup int32) int { return len(p.productGroups) + int(hiddenGroup) }

@@ -1,86 +1,108 @@
 package scan
 
 import (
-	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // resolveTop lets peers prune their tables if the query asks only for the first rows by a column. Each row must then
 // come from one node, and its value must not depend on the total.
-func resolveTop(spec *querypb.Spec, output *Presentation) {
+func (s *measureSet) resolveTop(spec *querypb.Spec, output *Presentation) {
 	isLimited := output.orderBy != nil && output.limit < maxListedRows
 	isByStore := layout.DimensionSet(spec.Dimensions).Has(layout.DimensionStore)
 	if isLimited && !output.orderBy.dependsOnTotal() && isByStore {
 		limit := uint32(output.offset + output.limit)
-		spec.Top = &querypb.Top{Column: output.orderBy.getName(), Descending: output.isDescending, Limit: limit}
+		spec.Top = &querypb.Top{Column: s.namesByColumn[*output.orderBy], Descending: output.isDescending, Limit: limit}
 	}
 }
 
-// dependsOnTotal reports whether a row's value depends on the stores of other rows. See rowBlock.hasEarlierRange.
+// dependsOnTotal reports whether a row's value depends on the stores of other rows. See evaluator.hasEarlierRange.
 func (c outputColumn) dependsOnTotal() bool {
-	_, previous := c.statistic.getOperands()
-	return c.statistic == statisticShare || previous == statisticPreviousTotal
+	_, previous := c.getSides()
+	return c.statistic == statisticShare || previous.statistic == statisticPreviousTotal
 }
 
-func isValidTop(spec *querypb.Spec) bool {
-	column, found := columnsByName[spec.Top.GetColumn()]
+func (s *measureSet) isValidTop(spec *querypb.Spec) bool {
+	column, found := s.columnsByName[spec.Top.GetColumn()]
 	hasComparison := !column.needsComparison() || column.comparison < len(listOffsets(spec))
 	return spec.Top == nil ||
 		found && hasComparison && !column.dependsOnTotal() && spec.Top.Limit > 0 && spec.Top.Limit <= 2*maxListedRows
 }
 
-// selectTopRows returns those of rows that can be among the plan's top rows. With several dimensions, those include
-// every row that ties with the last one, since only the coordinator knows the order of group_by.
-func (p *Plan) selectTopRows(rows []row, values []int64) (kept []row) {
-	top, stores := p.Spec.Top, []dimensionCoder{p.buildCoder(model.DimensionStore, nil)}
+// findTopRecords returns, by record, whether one of its rows can be among the plan's top rows. With several dimensions,
+// those include every row that ties with the last one, since only the coordinator knows the order of group_by.
+func (l *rowList) findTopRecords() []bool {
+	p, rows := l.table.plan, l.rows
+	top, stores, isTop := p.Spec.Top, []dimensionCoder{p.getStoreCoder()}, make([]bool, len(l.table.records))
+	values := l.computeOrderValues(p.measures.columnsByName[top.Column])
 	compareStores := func(a, b int) int { return compareRows(&rows[a], &rows[b], stores) }
-	last := sortByValues(values, top.Descending, int(top.Limit), compareStores)[top.Limit-1]
+	last := l.sortByValues(values, top.Descending, int(top.Limit), compareStores)[top.Limit-1]
 	isOnlyByStore := p.dimensions == 1<<layout.DimensionStore && len(p.Spec.GroupedAttributes) == 0
 	for index, value := range values {
 		key := getSortKey(value, top.Descending)
 		if key < last.key || key == last.key && (!isOnlyByStore || compareStores(index, last.position) <= 0) {
-			kept = append(kept, rows[index])
+			isTop[rows[index].record] = true
 		}
 	}
-	return kept
+	return isTop
 }
 
-// PruneRecords removes the records that have none of the plan's top rows.
+// minPrunedShare is the number of records for each top row from which finding those costs less than sending all.
+const minPrunedShare = 3
+
+// PruneRecords adds the records that have none of the plan's top rows to prunedRecord, and removes them.
 func (t *Table) PruneRecords() error {
 	top := t.plan.Spec.Top
-	if top == nil {
+	if top == nil || len(t.records) <= minPrunedShare*int(top.Limit) {
 		return nil
 	}
-	buckets := t.sortBuckets()
-	list, err := listRows(t, buckets)
-	if err != nil {
-		return err
-	}
+	list := rowList{scratch: getScratch(), table: t}
 	defer list.release()
-	if len(list.rows) <= int(top.Limit) || len(list.rows) > maxListedRows {
-		return nil
-	}
-	if err := list.reserveSort(int(top.Limit)); err != nil {
+	if err := list.listRows(); err != nil || len(list.rows) <= int(top.Limit) || len(list.rows) > maxListedRows {
 		return err
 	}
-	kept := t.plan.selectTopRows(list.rows, list.computeOrderValues(columnsByName[top.Column]))
-	// Detaching the kept records leaves exactly the others to sum.
-	for _, r := range kept {
-		buckets[r.groups[axisTime]].records[r.groups[axisStore]] = 0
+	if err := list.reserveSort(true, int(top.Limit)); err != nil {
+		return err
 	}
-	pruned := t.getPrunedRecord()
-	for _, bucket := range buckets {
-		for _, address := range bucket.records {
-			if address != 0 {
-				addVector(pruned, t.resolveAddress(address))
-				t.prunedCount++
+	t.keepRecords(list.findTopRecords())
+	return nil
+}
+
+// keepRecords prunes the records for which isKept is false.
+func (t *Table) keepRecords(isKept []bool) {
+	for column := range t.plan.columnCount {
+		values, width := t.getColumn(column)
+		end := t.getFirstRecord() * width
+		for record := t.getFirstRecord(); record < len(isKept); record++ {
+			if groups := values[record*width:][:width]; isKept[record] {
+				end += copy(values[end:], groups)
+			} else {
+				addVector(values[prunedRecord*width:], groups)
 			}
 		}
-		clear(bucket.records)
+		clear(values[end:])
 	}
-	for _, r := range kept {
-		buckets[r.groups[axisTime]].records[r.groups[axisStore]] = r.address
+	kept := t.records[:t.getFirstRecord()]
+	for record := len(kept); record < len(isKept); record++ {
+		key := t.records[record]
+		*t.findRecordIndex(key) = 0
+		if isKept[record] {
+			kept = append(kept, key)
+			*t.findRecordIndex(key) = uint32(len(kept))
+		}
 	}
-	return nil
+	t.records = kept
+}
+
+// subtractRecordsFromTotals prepares a scan of all stores into prunedRecord, which adds the stores that have records a
+// second time.
+func (t *Table) subtractRecordsFromTotals() {
+	clear(t.totals)
+	for column := range t.plan.columnCount {
+		values, width := t.getColumn(column)
+		pruned := values[prunedRecord*width:][:width]
+		for index, value := range values[t.getFirstRecord()*width:] {
+			pruned[index%width] -= value
+		}
+	}
 }

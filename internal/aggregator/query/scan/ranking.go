@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/measures"
 )
 
 // A query for the top stores is scanned in three steps. The first reads only the operands of every store's sort key.
@@ -23,11 +24,33 @@ type ranking struct {
 	keyPlan *columnPlan
 	outputColumn
 	isDescending bool
-	// operand is the accumulated measure that the key is computed from, beside measureSales.
-	operand  measure
+	// operand is the accumulated measure that the key is computed from, beside measures.Sales.
+	operand  *measure
 	measures block.MeasureSet
-	// transfers holds those of keyPlan that go to measureSales, and to operand.
-	transfers [2][]transfer
+	// inputs holds the sums of keyPlan that go to measures.Sales, and to operand.
+	inputs [2][]keyInput
+}
+
+// keyInput is one sum of a lane.
+type keyInput struct {
+	source cell.Measure
+	index  int32
+}
+
+// findKeyOperand returns the one accumulated measure that m is computed from beside measures.Sales, which may be that
+// itself. It returns nil for any other m.
+func (m *measure) findKeyOperand() *measure {
+	switch {
+	case m.Kind == measures.KindCellSum && m != comparedCount:
+		return m
+	case m.Operands == nil || m.operands[0].Kind != measures.KindCellSum || m.operands[1].Kind != measures.KindCellSum:
+		return nil
+	case m.operands[0].id == measures.Sales:
+		return m.operands[1]
+	case m.operands[1].id == measures.Sales:
+		return m.operands[0]
+	}
+	return nil
 }
 
 // planRanking returns nil unless keys can have the invariant.
@@ -37,28 +60,25 @@ func (g *Group) planRanking() *ranking {
 		len(p.Spec.GroupedAttributes) > 0 || p.isHourly || len(p.productGroups) != 1 {
 		return nil
 	}
-	column := columnsByName[p.Spec.Top.Column]
-	r := &ranking{outputColumn: column, isDescending: p.Spec.Top.Descending}
-	for m := range accumulatedMeasureCount {
-		if column.measure.getInputs()>>m&1 != 0 {
-			r.operand = m
-		}
-	}
-	if r.bound != boundNone && (r.bound == boundLow) != r.isDescending ||
-		r.measure.describesFolding() || r.measure > measureReturnRate {
-		return nil // computeValues has no loop for the later measures.
-	}
-	if p.positions[r.operand] < 0 {
-		r.measure = measureAverageBasket // A department has no footfall, so that, like this ratio of it, is null.
+	column := p.measures.columnsByName[p.Spec.Top.Column]
+	r := &ranking{outputColumn: column, isDescending: p.Spec.Top.Descending, operand: column.measure.findKeyOperand()}
+	_, previous := r.getSides()
+	if r.operand == nil || r.bound != boundNone && (r.bound == boundLow) != r.isDescending ||
+		p.Ranges[previous.getRangeIndex()].First < r.measure.firstDay {
+		return nil
 	}
 	rowPlan := *p
 	rowPlan.productKey = append([]byte{0}, p.productKey...)
 	rowPlan.targets = slices.DeleteFunc(slices.Clone(p.targets), func(t columnTarget) bool { return t.group != 0 })
 	r.keyPlan = GroupPlans([]*Plan{&rowPlan})[0].columnPlan
-	for _, t := range r.keyPlan.routes[0].transfers {
-		for index, m := range [...]measure{measureSales, r.operand} {
-			if int(t.position) == p.positions[m] {
-				r.transfers[index], r.measures = append(r.transfers[index], t), r.measures|1<<t.source
+	for kind, transfers := range r.keyPlan.routes[0].transfers {
+		for _, in := range p.inputs[kind] {
+			for index, id := range [...]measures.ID{measures.Sales, r.operand.id} {
+				for _, t := range transfers {
+					if in.position == p.positions[id] && t.group == 0 {
+						r.inputs[index], r.measures = append(r.inputs[index], keyInput{in.source, t.index}), r.measures|1<<in.source
+					}
+				}
 			}
 		}
 	}
@@ -124,19 +144,20 @@ func (s *Scanner) scanCandidates(t *Task, f *candidateFinder) (err error) {
 // both bounds of a side, which leaves the row's value, and the value of a side only if it has no sales.
 func (s *Scanner) evaluateCandidates(t *Task, f *candidateFinder) error {
 	p, r, table := s.plans[0], t.ranking, s.writers[0].table
-	list, err := listRows(table, table.sortBuckets())
-	if err != nil {
+	list := rowList{scratch: getScratch(), table: table}
+	defer list.release()
+	if err := list.listRows(); err != nil {
 		return err
 	}
-	defer list.release()
+	hasSales := func(record uint32, s side) bool {
+		return table.getAccumulator(p.sideOffsets[s.getIndex()] + p.positions[measures.Sales])[int(record)*p.groupCount] != 0
+	}
 	lastKeys := map[uint32]uint64{}
-	current, previous := r.statistic.getOperands()
+	current, previous := r.getSides()
 	for _, b := range slices.Compact([]bound{boundNone, r.bound}) {
-		for index, value := range list.computeOrderValues(outputColumn{r.measure, r.statistic, r.comparison, b}) {
-			record, group := table.resolveAddress(list.rows[index].address), list.rows[index].groups[axisStore]
-			if p.hasAmounts(record, measureSales, getSide(current, r.comparison)) &&
-				p.hasAmounts(record, measureSales, getSide(previous, r.comparison)) {
-				lastKeys[group] = max(lastKeys[group], getSortKey(value, r.isDescending))
+		for index, value := range list.computeOrderValues(outputColumn{r.measure, r.statistic, b, r.comparison}) {
+			if row := &list.rows[index]; hasSales(row.record, current) && hasSales(row.record, previous) {
+				lastKeys[row.groups[axisStore]] = max(lastKeys[row.groups[axisStore]], getSortKey(value, r.isDescending))
 			}
 		}
 	}

@@ -18,6 +18,7 @@ import (
 type Presentation struct {
 	dimensionNames                  []string
 	columns                         []outputColumn
+	columnNames                     []string
 	orderBy                         *outputColumn
 	isDescending                    bool
 	offset, limit                   int
@@ -33,14 +34,12 @@ func (p *Presentation) estimateBytes() (byteCount int) {
 	for _, name := range p.dimensionNames {
 		byteCount += 16 + len(name)
 	}
-	return byteCount + cap(p.columns)*int(unsafe.Sizeof(outputColumn{}))
+	return byteCount + cap(p.columns)*int(unsafe.Sizeof(outputColumn{})+unsafe.Sizeof(""))
 }
 
 // resolveQuery is Planner.ResolveQuery without a cache.
-func resolveQuery(
-	l *layout.Layout, query *model.Query, getToday func() cell.Day,
-) (*querypb.Spec, *Presentation, error) {
-	spec := &querypb.Spec{AllowPartial: query.AllowPartial}
+func (p *Planner) resolveQuery(query *model.Query, getToday func() cell.Day) (*querypb.Spec, *Presentation, error) {
+	l, spec := p.layout, &querypb.Spec{AllowPartial: query.AllowPartial}
 	output := &Presentation{dimensionNames: slices.Clone(query.GroupBy), CoverageDetails: query.CoverageDetails}
 	err := cmp.Or(
 		resolveDates(l, query, getToday, spec),
@@ -48,7 +47,7 @@ func resolveQuery(
 		resolveRefundBasis(query.RefundBasis, spec),
 		resolveFilter(l, &query.Filter, spec),
 		resolveDimensions(l, query.GroupBy, spec),
-		resolveColumns(query, spec, output),
+		p.measures.resolveColumns(query, spec, output),
 		resolvePendingReturns(query, l.Catalog.CorrectionWindowDays, getToday, spec, output),
 		resolveLimit(query, output),
 		resolveMinVersions(l, query.MinVersions, spec),
@@ -56,8 +55,7 @@ func resolveQuery(
 	if err != nil {
 		return nil, nil, err
 	}
-	resolveTop(spec, output)
-	resolveWeeks(l, spec)
+	p.measures.resolveTop(spec, output)
 	return spec, output, nil
 }
 
@@ -259,7 +257,8 @@ func resolveMinVersions(l *layout.Layout, minVersions map[string]uint64, spec *q
 }
 
 // isValidSpec reports whether a peer's spec is safe to plan.
-func isValidSpec(l *layout.Layout, spec *querypb.Spec) bool {
+func (p *Planner) isValidSpec(spec *querypb.Spec) bool {
+	l := p.layout
 	isBelow := func(codes []uint32, limit int) bool { return len(codes) == 0 || int(slices.Max(codes)) < limit }
 	isAscending := func(codes []uint32, limit int) bool {
 		return isBelow(codes, limit) && slices.IsSorted(codes) && len(slices.Compact(slices.Clone(codes))) == len(codes)
@@ -271,7 +270,7 @@ func isValidSpec(l *layout.Layout, spec *querypb.Spec) bool {
 	c := l.Catalog
 	return min(spec.CompareDays, spec.AlsoCompareDays) >= 0 &&
 		slices.IsSorted([]int32{max(spec.CompareDays, spec.AlsoCompareDays), spec.FirstDay, spec.LastDay}) &&
-		spec.LastDay <= int32(cell.MaxDay) && isValidTop(spec) && spec.Hours < 1<<cell.HoursPerDay &&
+		spec.LastDay <= int32(cell.MaxDay) && p.measures.isValidTop(spec) && spec.Hours < 1<<cell.HoursPerDay &&
 		isAscending(spec.Regions, len(c.Regions)) && isAscending(spec.Stores, len(c.Stores)) &&
 		isAscending(spec.Departments, len(c.Departments)) && isAscending(spec.Categories, len(c.Products)) &&
 		isAscending(spec.StoreGroups, len(c.StoreGroups)) && len(slices.DeleteFunc(attributes, l.HasAttribute)) == 0 &&

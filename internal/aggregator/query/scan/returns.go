@@ -10,8 +10,8 @@ import (
 
 // comparesReturns reports whether c is a change of a measure that includes refunds.
 func (c outputColumn) comparesReturns() bool {
-	current, previous := c.statistic.getOperands()
-	return current != previous && c.measure.getInputs()&(1<<measureRefundCents|1<<measureRefundUnits) != 0
+	current, previous := c.getSides()
+	return current != previous && c.measure.hasRefunds
 }
 
 // resolvePendingReturns withholds the changes of returns within the correction window, unless query names its refund
@@ -30,13 +30,4 @@ func resolvePendingReturns(
 			"set refund_basis to return_date, or to sale_date to compare those so far", query.OrderBy, lastReturnDay)
 	}
 	return nil
-}
-
-// withholdReturnChanges sets the columns of result that resolvePendingReturns withholds to null.
-func (p *Presentation) withholdReturnChanges(result *model.Result) {
-	for index, column := range p.columns {
-		if measure := &result.Measures[index]; p.withholdsReturns && column.comparesReturns() {
-			measure.Values, measure.Total = slices.Repeat([]int64{model.Null}, result.RowCount), model.Null
-		}
-	}
 }

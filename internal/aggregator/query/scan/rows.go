@@ -1,13 +1,13 @@
 package scan
 
 import (
-	"cmp"
+	"math"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/measures"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -16,6 +16,8 @@ const (
 	MaxRows = 2_000_000
 	// maxListedRows is the same before the limit applies. It bounds the memory for sorting.
 	maxListedRows = 4 * MaxRows
+	// maxChunkValues is the number of a column's values that listRows reads at once, unless one record has more.
+	maxChunkValues = 1 << 11
 )
 
 // The axes of a table.
@@ -26,51 +28,41 @@ const (
 	axisCount
 )
 
-// row locates one row's accumulators.
+// row is one product group of a record. groups holds its time bucket, store group and product group.
 type row struct {
-	groups  [axisCount]uint32
-	address recordAddress
+	groups [axisCount]uint32
+	record uint32
 }
 
-const rowBytes, sortEntryBytes = int(unsafe.Sizeof(row{})), int(unsafe.Sizeof(sortEntry{}))
+const rowBytes = int(unsafe.Sizeof(row{}))
 
-// maxPooledRows keeps the buffers of large results out of rowListPool.
-const maxPooledRows = 1 << 16
+// getTotalRow returns the row of the total. Its store group and its product group follow the last ones.
+func (p *Plan) getTotalRow() row {
+	return row{groups: [...]uint32{math.MaxUint32, uint32(len(p.Selection.GroupStores)), uint32(len(p.productGroups))}}
+}
 
-// rowList holds the rows of a table that have a non-zero accumulator, and its total.
+func (r *row) isTotal() bool { return r.groups[axisTime] == math.MaxUint32 }
+
+// rowList holds the rows of a table that have a non-zero accumulator, in any order, and its total.
 type rowList struct {
-	rows, spareRows []row
-	total           *rowBlock
-	// own sums the product groups, and pairCounts the pair counts, of all records.
-	own, pairCounts []int64
-	orderValues     []int64
-	// memory counts reservedBytes until release.
-	memory        *MemoryReservation
+	*scratch
+	table *Table
+	rows  []row
+	// reservedBytes counts in the table's memory until release.
 	reservedBytes int
 }
 
-var rowListPool = sync.Pool{New: func() any { return new(rowList) }}
-
 func (l *rowList) reserveBytes(byteCount int) error {
-	err := l.memory.reserveBytes(byteCount)
+	err := l.table.memory.reserveBytes(byteCount)
 	if err == nil {
 		l.reservedBytes += byteCount
 	}
 	return err
 }
 
-// reserveSort reserves the buffers for finding the first limit rows by a column.
-func (l *rowList) reserveSort(limit int) error {
-	return l.reserveBytes(8*len(l.rows) + sortEntryBytes*min(len(l.rows), 2*limit) + rowBytes*min(len(l.rows), limit))
-}
-
 func (l *rowList) release() {
-	l.total.release()
-	l.memory.addBytes(-l.reservedBytes)
-	l.total, l.memory, l.reservedBytes = nil, nil, 0
-	if max(cap(l.rows), cap(l.spareRows)) <= maxPooledRows {
-		rowListPool.Put(l)
-	}
+	l.table.memory.addBytes(-l.reservedBytes)
+	l.scratch.release()
 }
 
 func newTooManyRowsError(format string, arguments ...any) error {
@@ -78,222 +70,201 @@ func newTooManyRowsError(format string, arguments ...any) error {
 	return refusal.New(refusal.TooManyRows, format+advice, arguments...)
 }
 
-// BuildResult turns t into ordered columns. It sets neither versions nor coverage. It reserves each allocation
-// that grows with the rows before it makes it.
-func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
-	l, buckets := t.plan.layout, t.sortBuckets()
-	list, err := listRows(t, buckets)
-	if err != nil {
+// BuildResult turns t into ordered columns in workspace. It sets neither versions nor coverage. It reserves each
+// allocation that grows with the rows before it makes it.
+func BuildResult(t *Table, output *Presentation, workspace *Workspace) (*model.Result, error) {
+	list := rowList{scratch: getScratch(), table: t}
+	defer list.release()
+	if err := list.listRows(); err != nil {
 		return nil, err
 	}
-	defer list.release()
-	rows := list.rows
-	if len(rows) > maxListedRows {
+	if len(list.rows) > maxListedRows {
 		return nil, newTooManyRowsError("the result has more than %d rows before its limit", maxListedRows)
 	}
-	start, end := min(len(rows), output.offset), min(len(rows), output.offset+output.limit)
+	start, end := min(len(list.rows), output.offset), min(len(list.rows), output.offset+output.limit)
 	if end-start > MaxRows {
 		return nil, newTooManyRowsError("the result has %d rows, over the limit of %d", end-start, MaxRows)
 	}
-	if output.orderBy == nil {
-		err = list.reserveBytes(rowBytes * len(rows))
-	} else {
-		err = list.reserveSort(end)
-	}
+	err := list.reserveSort(output.orderBy != nil, end)
 	if err == nil {
 		err = t.memory.reserveBytes((end - start) * getRowBytes(len(output.dimensionNames), len(output.columns)))
 	}
 	if err != nil {
 		return nil, err
 	}
-	coders := make([]dimensionCoder, len(output.dimensionNames))
-	for index, name := range output.dimensionNames {
-		coders[index] = t.plan.buildCoder(name, buckets)
+	coders := make([]dimensionCoder, 0, 4) // That stays on the stack for most queries.
+	for _, name := range output.dimensionNames {
+		coders = append(coders, t.buildCoder(name, list.scratch, workspace))
 	}
-	if output.orderBy == nil {
-		list.sortByDimensions(coders)
-		rows = list.rows[start:end]
-	} else {
-		compareTies := func(a, b int) int { return compareRows(&list.rows[a], &list.rows[b], coders) }
-		entries := sortByValues(list.computeOrderValues(*output.orderBy), output.isDescending, end, compareTies)
-		rows = make([]row, 0, end-start)
-		for _, entry := range entries[start:] {
-			rows = append(rows, list.rows[entry.position])
-		}
+	rows := list.sortRows(output, coders, end)[start:]
+	result := &workspace.results.Allocate(1)[0]
+	*result = model.Result{
+		Directory: t.plan.layout.Directory, RowCount: len(rows), AwaitsReturns: output.awaitsReturns,
+		HasUnboundedRows: t.mayOmitUnboundedRows(),
+		UnverifiedRows:   t.listFlaggedRows(layout.FlagUnverified, rows, workspace),
+		IncompleteRows:   t.listFlaggedRows(layout.FlagMissing, rows, workspace),
+		Measures:         list.buildMeasures(output, rows, workspace),
 	}
-	result := &model.Result{Directory: l.Directory, RowCount: len(rows), HasUnboundedRows: t.mayOmitUnboundedRows()}
-	result.UnverifiedRows = t.listFlaggedRows(layout.FlagUnverified, rows, buckets)
-	result.IncompleteRows = t.listFlaggedRows(layout.FlagMissing, rows, buckets)
-	result.AwaitsReturns = output.awaitsReturns
-	values := make([]int64, len(output.columns)*len(rows))
-	list.total.computeColumns(values, output.columns, rows, false)
-	result.Measures = slices.Grow(result.Measures, len(output.columns))
-	for index, c := range output.columns {
-		column := list.total.describeColumn(c)
-		column.Values = slices.Clip(values[index*len(rows):][:len(rows)])
-		for position := 0; position < len(rows) && c.isRounded(); position++ {
-			column.Values[position] = divideValues(column.Values[position], ratioPrecision, 1)
-		}
-		result.Measures = append(result.Measures, column)
+	if len(coders) > 0 {
+		result.Dimensions = workspace.dimensions.Allocate(len(coders))
 	}
-	output.withholdReturnChanges(result)
 	for index, coder := range coders {
-		column := model.DimensionColumn{Name: output.dimensionNames[index], Labels: coder.labels}
-		column.Codes = make([]uint32, len(rows))
+		codes := workspace.codes.Allocate(len(rows))
 		for position := range rows {
-			column.Codes[position] = coder.getCode(&rows[position])
+			codes[position] = coder.getCode(&rows[position])
 		}
-		result.Dimensions = append(result.Dimensions, column)
+		name := output.dimensionNames[index]
+		result.Dimensions[index] = model.DimensionColumn{Name: name, Labels: coder.labels, Codes: codes}
 	}
 	return result, nil
 }
 
-// listRows stops early, with an incomplete total, once it has more than maxListedRows.
-func listRows(t *Table, buckets []*timeBucket) (*rowList, error) {
-	p, l := t.plan, rowListPool.Get().(*rowList)
-	l.own = append(l.own[:0], make([]int64, p.groupWidth)...)
-	l.pairCounts = append(l.pairCounts[:0], make([]int64, p.recordSize-p.pairCountsOffset)...)
-	if pruned := t.getPrunedRecord(); len(pruned) > 0 {
-		l.addRecord(pruned, t, nil, row{}) // The next statement drops its rows.
-	}
-	expectedCount, reservedCount := min(t.countAccumulators()/max(1, p.recordSize)*len(p.productGroups), MaxRows), 0
-	l.rows, l.memory = l.rows[:0], t.memory
-	for timeGroup, bucket := range buckets {
-		for storeGroup, address := range bucket.records {
-			if address == 0 || len(l.rows) > maxListedRows {
-				continue
+func (l *rowList) buildMeasures(output *Presentation, rows []row, workspace *Workspace) []model.MeasureColumn {
+	values := workspace.values.Allocate(len(output.columns) * len(rows))
+	columns := workspace.measures.Allocate(len(output.columns))
+	l.computeColumns(values, output.columns, rows, false)
+	for index, c := range output.columns {
+		column := &columns[index]
+		*column = l.total.describeColumn(c)
+		column.Name, column.Values = output.columnNames[index], slices.Clip(values[index*len(rows):][:len(rows)])
+		if output.withholdsReturns && c.comparesReturns() {
+			column.Total = model.Null
+			for position := range column.Values {
+				column.Values[position] = model.Null
 			}
-			if neededCount := len(l.rows) + len(p.productGroups); neededCount > reservedCount {
-				reservedCount = max(neededCount, expectedCount, min(2*reservedCount, maxListedRows))
-				if err := l.reserveBytes(rowBytes * reservedCount); err != nil {
-					t.memory.addBytes(-l.reservedBytes)
-					return nil, err
-				}
-				l.rows = slices.Grow(l.rows, reservedCount-len(l.rows))
+		} else if c.isRounded() {
+			for position, value := range column.Values {
+				column.Values[position] = divideValues(value, ratioPrecision, 1)
 			}
-			template := row{[axisCount]uint32{uint32(timeGroup), uint32(storeGroup)}, address}
-			l.addRecord(t.resolveAddress(address), t, bucket, template)
 		}
 	}
-	l.total = newTotalBlock(t, buckets, l.own, l.pairCounts)
-	return l, nil
+	return columns
 }
 
-// addRecord adds record to the total, and appends a copy of template for each of its product groups that is not zero.
-// bucket is nil for the pruned record.
-func (l *rowList) addRecord(record []int64, t *Table, bucket *timeBucket, template row) {
-	p, own := t.plan, l.own
-	listsFoldedRows := p.Spec.HasFoldedRows && p.Spec.HasBounds && bucket != nil
-	for productGroup := range p.productGroups {
-		var nonZeroBits int64
-		for index, value := range record[productGroup*len(own):][:len(own)] {
-			own[index] += value
-			nonZeroBits |= value
+// listRows sets the rows and the total. It stops early, with an incomplete total, once it has over maxListedRows.
+func (l *rowList) listRows() error {
+	t, p := l.table, l.table.plan
+	totals, chunkLength := l.values.AllocateZeros(p.columnCount), max(1, maxChunkValues/max(1, p.groupCount))
+	occupancy := l.values.Allocate(min(chunkLength, len(t.records)) * p.groupCount)
+	for first := 0; first < len(t.records) && len(l.rows) <= maxListedRows; first += chunkLength {
+		end := min(first+chunkLength, len(t.records))
+		if err := l.reserveRows((end - first) * len(p.productGroups)); err != nil {
+			return err
 		}
-		if nonZeroBits != 0 || listsFoldedRows && (p.hasHiddenCells(record, &p.productGroups[productGroup]) ||
-			t.hasUnboundedSums(&rowKey{bucket, int(template.groups[axisStore]), productGroup})) {
-			l.rows = append(l.rows, template)
-			l.rows[len(l.rows)-1].groups[axisProduct] = uint32(productGroup)
+		chunk := occupancy[:(end-first)*p.groupCount]
+		clear(chunk)
+		for accumulator := range p.accumulatorCount {
+			totals[accumulator] += p.sumProductGroups(t.getAccumulator(accumulator)[first*p.groupCount:], chunk)
+		}
+		for record := max(first, t.getFirstRecord()); record < end; record++ {
+			l.addRecord(record, chunk[(record-first)*p.groupCount:])
 		}
 	}
-	addVector(l.pairCounts, record[p.pairCountsOffset:])
+	for column := p.accumulatorCount; column < p.columnCount; column++ {
+		counts, _ := t.getColumn(column)
+		for _, count := range counts {
+			totals[column] += count
+		}
+	}
+	l.total.loadTotal(t, append(l.scratch.rows.Allocate(1)[:0], p.getTotalRow()), totals)
+	return nil
+}
+
+// reserveRows makes room for addedCount more rows.
+func (l *rowList) reserveRows(addedCount int) error {
+	neededCount := len(l.rows) + addedCount
+	if neededCount <= cap(l.rows) {
+		return nil
+	}
+	maxCount := len(l.table.records) * len(l.table.plan.productGroups)
+	capacity := max(neededCount, min(maxCount, max(MaxRows, min(2*cap(l.rows), maxListedRows))))
+	err := l.reserveBytes(rowBytes * capacity)
+	if err == nil {
+		l.rows = append(l.scratch.rows.Allocate(capacity)[:0], l.rows...)
+	}
+	return err
+}
+
+// sumProductGroups returns the sum of the product groups in the first len(occupancy) values of a column. It adds the
+// bits of every value to occupancy.
+func (p *Plan) sumProductGroups(values, occupancy []int64) (sum int64) {
+	values = values[:len(occupancy)]
+	for index, value := range values {
+		sum += value
+		occupancy[index] |= value
+	}
+	for hiddenGroup := len(p.productGroups); hiddenGroup < p.groupCount; hiddenGroup++ {
+		for index := hiddenGroup; index < len(values); index += p.groupCount {
+			sum -= values[index]
+		}
+	}
+	return sum
+}
+
+// addRecord appends the rows of a record. occupancy is 0 for each of its groups whose accumulators all are.
+func (l *rowList) addRecord(record int, occupancy []int64) {
+	t, p, key := l.table, l.table.plan, l.table.records[record]
+	listsFoldedRows, hidden := p.Spec.HasFoldedRows && p.Spec.HasBounds, occupancy[p.getHiddenGroup(0):]
+	for group := range p.productGroups {
+		r := row{[...]uint32{key.bucket, key.storeGroup, uint32(group)}, uint32(record)}
+		if occupancy[group] != 0 || listsFoldedRows && (p.productGroups[group].hasHiddenCells(hidden) ||
+			t.hasUnboundedSums(&r)) {
+			l.rows = append(l.rows, r)
+		}
+	}
+}
+
+// hasHiddenCells reports whether a record has folded cells, on any side, that may belong to g. occupancy is by hidden
+// group.
+func (g *productGroup) hasHiddenCells(occupancy []int64) bool {
+	hasCells := func(hiddenGroup int32) bool { return occupancy[hiddenGroup] != 0 }
+	return !g.isFolded && (hasCells(0) || slices.ContainsFunc(g.hiddenGroups, hasCells))
 }
 
 // computeOrderValues returns each row's unrounded value of a column. It is valid until release.
 func (l *rowList) computeOrderValues(c outputColumn) []int64 {
-	l.orderValues = slices.Grow(l.orderValues[:0], len(l.rows))[:len(l.rows)]
-	l.total.computeColumns(l.orderValues, []outputColumn{c}, l.rows, true)
-	return l.orderValues
+	values := l.values.Allocate(len(l.rows))
+	l.computeColumns(values, []outputColumn{c}, l.rows, true)
+	return values
 }
 
-// hasHiddenCells reports whether a record has folded cells, on any side, that may belong to group.
-func (p *Plan) hasHiddenCells(record []int64, group *productGroup) bool {
-	hasCells := func(hiddenGroup int32) bool { return !isZero(record[p.getHiddenOffset(hiddenGroup):][:p.groupWidth]) }
-	return !group.isFolded && (hasCells(0) || slices.ContainsFunc(group.hiddenGroups, hasCells))
-}
-
-// sortByDimensions orders the rows by their codes, first coder first and null last. It is a radix sort that stops as
-// soon as the order holds.
-func (l *rowList) sortByDimensions(coders []dimensionCoder) {
-	rows, buffer := l.rows, l.spareRows
-	for index := len(coders) - 1; index >= 0 && !isSortedByDimensions(rows, coders); index-- {
-		coder, nullIndex := &coders[index], uint32(len(coders[index].labels))
-		if len(coder.labels) > 16*len(rows) { // Counting would cost more than comparing.
-			slices.SortFunc(rows, func(a, b row) int { return compareRows(&a, &b, coders) })
-			break
-		}
-		starts := make([]uint32, nullIndex+2)
-		for position := range rows {
-			starts[min(coder.getCode(&rows[position]), nullIndex)+1]++
-		}
-		for code := range nullIndex {
-			starts[code+1] += starts[code]
-		}
-		buffer = slices.Grow(buffer[:0], len(rows))[:len(rows)]
-		for position := range rows {
-			start := &starts[min(coder.getCode(&rows[position]), nullIndex)]
-			buffer[*start] = rows[position]
-			*start++
-		}
-		rows, buffer = buffer, rows
-	}
-	l.rows, l.spareRows = rows, buffer
-}
-
-func compareRows(a, b *row, coders []dimensionCoder) int {
-	for index := range coders {
-		if order := cmp.Compare(coders[index].getCode(a), coders[index].getCode(b)); order != 0 {
-			return order
+// computeColumns sets values to the unrounded value of each of rows, column after column. With isOrder, an interval
+// without either bound gives its value. Otherwise no open or unverified row would reach the top of a ranking by a
+// bound.
+func (l *rowList) computeColumns(values []int64, columns []outputColumn, rows []row, isOrder bool) {
+	needsBounds := slices.ContainsFunc(columns, func(c outputColumn) bool { return c.bound != boundNone })
+	for start := 0; start < len(rows); start += maxBlockRows {
+		blockRows := rows[start:min(start+maxBlockRows, len(rows))]
+		l.block.loadRows(&l.total, blockRows, needsBounds)
+		for index, c := range columns {
+			target := values[index*len(rows)+start:][:len(blockRows)]
+			if l.table.plan.isAccumulator(c) {
+				l.block.copyAccumulator(target, c.measure)
+				continue
+			}
+			results := l.block.evaluateColumn(c)
+			copy(target, results.getBound(c.bound))
+			for position := 0; position < len(target) && isOrder && c.bound != boundNone; position++ {
+				if results.lows[position] == model.Null && results.highs[position] == model.Null {
+					target[position] = results.values[position]
+				}
+			}
 		}
 	}
-	return 0
 }
 
-func isSortedByDimensions(rows []row, coders []dimensionCoder) bool {
-	for position := 1; position < len(rows); position++ {
-		if compareRows(&rows[position-1], &rows[position], coders) > 0 {
-			return false
-		}
-	}
-	return true
+// isAccumulator reports whether each row's value of c is a sum of the table. Unless a comparison or a folded cell can
+// list a row, every row has cells.
+func (p *Plan) isAccumulator(c outputColumn) bool {
+	return len(p.offsets) == 0 && !p.Spec.HasFoldedRows && c == outputColumn{measure: c.measure} &&
+		c.measure.Source != measures.SourceNone && p.positions[c.measure.id] >= 0 && c.measure.firstDay <= p.First
 }
 
-// getSortKey returns a key that ascends in the order of values, with null last.
-func getSortKey(value int64, isDescending bool) uint64 {
-	if isDescending {
-		value = -value
-	}
-	// Flipping the sign bit keeps the order. Subtracting 1 then wraps model.Null, and no other value, to the end.
-	return (uint64(value) ^ 1<<63) - 1
-}
-
-type sortEntry struct {
-	key      uint64
-	position int
-}
-
-// sortByValues returns the first limit positions of values in order. compareTies orders the positions of equal values.
-func sortByValues(values []int64, isDescending bool, limit int, compareTies func(a, b int) int) []sortEntry {
-	compareEntries := func(a, b sortEntry) int {
-		if a.key == b.key {
-			return compareTies(a.position, b.position)
-		}
-		return cmp.Compare(a.key, b.key)
-	}
-	// entries holds the best so far. Each time it has twice the limit, the worse half is dropped and sets the cutoff.
-	entries := make([]sortEntry, 0, min(len(values), 2*limit))
-	var cutoff *sortEntry
-	for position, value := range values {
-		entry := sortEntry{getSortKey(value, isDescending), position}
-		if cutoff != nil && (entry.key > cutoff.key || compareEntries(entry, *cutoff) > 0) {
-			continue
-		}
-		entries = append(entries, entry)
-		if len(entries) == 2*limit {
-			slices.SortFunc(entries, compareEntries)
-			entries, cutoff = entries[:limit], &entries[limit-1]
+func (e *evaluator) copyAccumulator(values []int64, m *measure) {
+	e.table.gatherAccumulator(values, e.positions[m.id], e.rows)
+	for index := 0; index < len(values) && m.Grain == measures.GrainBasket; index++ {
+		if !e.hasBaskets(index) {
+			values[index] = model.Null
 		}
 	}
-	slices.SortFunc(entries, compareEntries)
-	return entries[:limit]
 }

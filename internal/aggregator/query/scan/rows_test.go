@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/chain/chainfile"
+	"github.com/storesum/storesum/internal/measures"
 )
 
 // The table has several blocks of rows, nearly all of them tied, and its stores are not in the order of their ids.
@@ -29,20 +30,20 @@ func TestPruningKeepsTheFirstRowsOfATie(t *testing.T) {
 			OrderBy: "-net_cents", Limit: 4, Offset: 1,
 		})
 		table := NewTable(p, NewMemoryReservation(admitRequest(t, budget.New(4, nil))))
-		bucket := table.getBucket(timeKey{})
+		bucket := table.findBucket(timeKey{})
 		for group := range uint32(storeCount) {
-			table.getRecord(bucket, group)[p.positions[measureSales]] = int64(10 + group/(storeCount-2))
+			record := table.findRecord(recordKey{bucket, group})
+			table.getAccumulator(p.positions[measures.Sales])[record] = int64(10 + group/(storeCount-2))
 		}
-		expected, _ := BuildResult(table, output)
+		expected, _ := BuildResult(table, output, NewWorkspace())
 		if err := table.PruneRecords(); err != nil {
 			t.Fatal(err)
 		}
-		result, _ := BuildResult(table, output)
-		message, _ := EncodeTable(table)
+		result, _ := BuildResult(table, output, NewWorkspace())
 		if !reflect.DeepEqual(result, expected) || result.GetTotal("net_cents") != 10*storeCount+2 {
 			t.Errorf("group_by %q: got %+v after pruning, expected %+v", groupBy, result.Dimensions, expected.Dimensions)
 		}
-		if count := len(message.Buckets[0].StoreGroups); count != expectedCount {
+		if count := len(table.records) - table.getFirstRecord(); count != expectedCount {
 			t.Errorf("group_by %q: %d records remain, expected %d", groupBy, count, expectedCount)
 		}
 	}

@@ -53,13 +53,13 @@ type Scanner struct {
 	scanLimiter
 	reader  *sums.Reader
 	writers []tableWriter
-	// step is the part of a task that is being read: some of its days, whose sums vector holds in laneCount lanes.
+	// step is the part of a task that is being read: some of its days, whose sums vector holds in lanes.
 	step          Task
 	vector, spare *sums.Vector
-	laneCount     int
 	taskDays      cell.DayRange
-	// lanes has those of them that are read.
-	lanes sums.Bitmap
+	lanes         lanes
+	// occupied is the result of findOccupiedLanes.
+	occupied []int
 	// cohorts is empty, or has the stores of the step other than those of newParts.
 	cohorts  sums.CohortSet
 	newParts []scanPartition
@@ -76,7 +76,9 @@ func NewScanner(ctx context.Context, g *Group, memories []*MemoryReservation) *S
 	s.reader = sums.NewReader(s.checkLimits)
 	for index, p := range g.plans {
 		table := NewTable(p, memories[index])
-		s.writers = append(s.writers, tableWriter{scanner: s, plan: p, table: table, routes: &g.routes[index]})
+		s.writers = append(s.writers, tableWriter{
+			plan: p, table: table, columns: g.columns, routes: &g.routes[index], lanes: &s.lanes,
+		})
 	}
 	return s
 }
@@ -100,7 +102,7 @@ func (s *Scanner) Close() {
 // a shard. Small ones need no reservation, since the permits bound the number of scanners.
 func (s *Scanner) reserveVectors() error {
 	const maxUnreservedBytes = 1 << 20
-	byteCount := 8 * s.laneCount * s.columns.Width * bits.OnesCount8(uint8(s.measures))
+	byteCount := 8 * s.lanes.count * s.columns.Width * bits.OnesCount8(uint8(s.measures))
 	if len(s.counted.offsets) > 0 {
 		byteCount *= 2
 	}
@@ -154,7 +156,7 @@ func (s *Scanner) runSteps(t *Task) error {
 		default:
 			days.Last = min(t.days.Last, p.getPeriod(days.First).Last)
 		}
-		s.laneCount = [...]int{
+		s.lanes.count = [...]int{
 			sums.NoAxis: 1, sums.ByDay: days.CountDays(), sums.BySlot: sums.SlotCount,
 			sums.ByDayAndSlot: days.CountDays() * sums.SlotCount,
 			sums.ByStore:      t.parts[0].input.Stores.StoreCount,
@@ -163,10 +165,11 @@ func (s *Scanner) runSteps(t *Task) error {
 			return err
 		}
 		if t.axis == sums.ByStore {
-			s.lanes = append(s.lanes[:0], t.parts[0].Stores...)
+			s.lanes.read = append(s.lanes.read[:0], t.parts[0].Stores...)
 		} else {
-			s.lanes = sums.AppendFirstIndexes(s.lanes[:0], s.laneCount)
+			s.lanes.read = sums.AppendFirstIndexes(s.lanes.read[:0], s.lanes.count)
 		}
+		s.lanes.axis, s.lanes.days, s.lanes.stores, s.lanes.isPruned = t.axis, *days, t.parts[0].input.Stores, t.isPruned
 		for index := range s.writers {
 			s.writers[index].startStep(s.getClass(index, &t.parts[0]))
 		}
@@ -178,7 +181,7 @@ func (s *Scanner) runSteps(t *Task) error {
 }
 
 func (s *Scanner) resetVector(measures block.MeasureSet, width int) {
-	s.vector.ResetStores(measures, s.lanes, s.laneCount, width)
+	s.vector.ResetStores(measures, s.lanes.read, s.lanes.count, width)
 }
 
 func (s *Scanner) prefetchHours(t *Task) {
@@ -198,7 +201,8 @@ func (s *Scanner) scanSides() error {
 		return err
 	}
 	for comparison := range s.counted.offsets {
-		if !s.needsSide(getSide(statisticPrevious, comparison)) && !s.needsSide(getSide(statisticPreviousTotal, comparison)) {
+		if !s.needsSide(side{statisticPrevious, comparison}.getIndex()) &&
+			!s.needsSide(side{statisticPreviousTotal, comparison}.getIndex()) {
 			continue
 		}
 		source := sums.Source{Days: s.step.days, IsEarlier: true, Sign: 1}
@@ -220,7 +224,7 @@ func (s *Scanner) scanSides() error {
 			return err
 		}
 		for index := range s.writers {
-			s.writers[index].addPairCounts(comparison)
+			s.writers[index].addPairCounts(s.vector, comparison)
 		}
 	}
 	return s.checkLimits()
@@ -245,7 +249,7 @@ func (s *Scanner) scanLaterDays() error {
 // scanNestedSides adds the later or the earlier sides of a comparison, given everything of those days in the vector.
 // The sides are nested, so each is the one before it minus a small subset.
 func (s *Scanner) scanNestedSides(source sums.Source, comparison int, likeForLike, total statistic) error {
-	pairedSide, totalSide := getSide(likeForLike, comparison), getSide(total, comparison)
+	pairedSide, totalSide := side{likeForLike, comparison}.getIndex(), side{total, comparison}.getIndex()
 	if !s.needsSide(pairedSide) && !s.needsSide(totalSide) {
 		return nil
 	}
@@ -267,7 +271,7 @@ func (s *Scanner) scanNestedSides(source sums.Source, comparison int, likeForLik
 }
 
 // scanUndated adds the cells without an hour that the comparison of an unfinished day leaves out to a side's bounds.
-func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind, destination comparisonOperand) error {
+func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind, destination sideIndex) error {
 	source.Kind, source.Sign = kind, 1
 	if s.boundedSides>>destination&1 == 0 || s.cohorts.IsEmpty() && !s.mayHaveCells(source, comparison) {
 		return nil
@@ -275,7 +279,7 @@ func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind
 	s.resetVector(s.measures, s.columns.Width)
 	err := s.readParts(source, comparison, s.undatedColumns)
 	for index := range s.writers {
-		s.writers[index].addUndated(destination)
+		s.writers[index].addUndated(s.vector, destination)
 	}
 	return err
 }
@@ -316,8 +320,22 @@ func (s *Scanner) readParts(source sums.Source, comparison int, columns *sums.Co
 	return err
 }
 
-func (s *Scanner) addSide(destination comparisonOperand) {
+func (s *Scanner) addSide(destination sideIndex) {
+	if !s.needsSide(destination) {
+		return
+	}
+	s.findOccupiedLanes()
 	for index := range s.writers {
-		s.writers[index].addSide(destination)
+		s.writers[index].addSide(s.vector, s.occupied, destination)
+	}
+}
+
+// findOccupiedLanes sets s.occupied to the lanes in which the vector has any sum.
+func (s *Scanner) findOccupiedLanes() {
+	s.occupied = s.occupied[:0]
+	for lane := range s.lanes.read.IterateStores {
+		if !s.vector.IsRangeZero(lane*s.columns.Width, s.columns.Width) {
+			s.occupied = append(s.occupied, lane)
+		}
 	}
 }

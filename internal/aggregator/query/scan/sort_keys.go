@@ -4,8 +4,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/measures"
 )
 
 // nullKey is the sort key of model.Null.
@@ -23,13 +25,13 @@ func (s *Scanner) readKeys(t *Task, position int, output *rankedPart) error {
 	}
 	s.spare.Reset(0b1111, storeCount)
 	values, bases := s.spare.Sums[2], s.spare.Sums[3]
-	current, previous := r.statistic.getOperands()
+	currentSide, previousSide := r.getSides()
+	current, previous := currentSide.statistic, previousSide.statistic
 	err := s.readSide(r, current, values, output.isCertain)
 	if previous != current && err == nil {
 		err = s.readSide(r, previous, bases, output.isCertain)
-		isRelative := r.statistic == statisticRelativeChange || r.statistic == statisticRelativeTotalChange
 		for store, base := range bases {
-			if isRelative {
+			if r.statistic.isRelativeChange() {
 				values[store], base = divideValues(values[store], base, basisPoints), basisPoints
 			}
 			values[store] = subtractValues(values[store], base)
@@ -56,7 +58,7 @@ func (s *Scanner) readKeys(t *Task, position int, output *rankedPart) error {
 	return err
 }
 
-// readSide sets values to the results of rowBlock.evaluateSide for the step's stores, as if each had cells. It sets
+// readSide sets values to the results of evaluator.evaluateSide for the step's stores, as if each had cells. It sets
 // hasRow for those that have.
 func (s *Scanner) readSide(r *ranking, stat statistic, values []int64, hasRow []bool) (err error) {
 	definition, columns := weeklySide{statistic: statisticValue}, r.keyPlan.columns
@@ -75,7 +77,7 @@ func (s *Scanner) readSide(r *ranking, stat statistic, values []int64, hasRow []
 		err = s.readParts(source, r.comparison, columns)
 		if isSideAll := source.Kind == sums.Everything && !source.IsEarlier && !s.hasWeeks; isSideAll ||
 			source.Kind == definition.leftOut {
-			sales, operands = s.sumTransfers(r, 0), s.sumTransfers(r, 1)
+			sales, operands = s.sumInputs(r, 0), s.sumInputs(r, 1)
 			for store := range hasRow {
 				if sales[store]|operands[store] != 0 {
 					hasRow[store] = true
@@ -84,20 +86,20 @@ func (s *Scanner) readSide(r *ranking, stat statistic, values []int64, hasRow []
 		}
 	}
 	if err == nil {
-		r.computeValues(values, sales, operands)
+		s.plans[0].computeKeyValues(r, values, sales, operands)
 	}
 	return err
 }
 
-// sumTransfers returns the accumulator of an element of r.transfers, by store index.
-func (s *Scanner) sumTransfers(r *ranking, index int) []int64 {
+// sumInputs returns the accumulator of an element of r.inputs, by store index.
+func (s *Scanner) sumInputs(r *ranking, index int) []int64 {
 	values, width := s.spare.Sums[index], r.keyPlan.columns.Width
-	if len(r.transfers[index]) == 1 && width == 1 {
-		return s.vector.Sums[r.transfers[index][0].source]
+	if len(r.inputs[index]) == 1 && width == 1 {
+		return s.vector.Sums[r.inputs[index][0].source]
 	}
 	clear(values)
-	for _, transfer := range r.transfers[index] {
-		source := s.vector.Sums[transfer.source][transfer.index:]
+	for _, input := range r.inputs[index] {
+		source := s.vector.Sums[input.source][input.index:]
 		for store := range values {
 			values[store] += source[store*width]
 		}
@@ -105,19 +107,23 @@ func (s *Scanner) sumTransfers(r *ranking, index int) []int64 {
 	return values
 }
 
-func (r *ranking) computeValues(values, sales, operands []int64) {
-	switch r.measure {
-	case measureNet:
+// computeKeyValues sets values to the measure of r, given each store's sums of measures.Sales and of r.operand.
+func (p *Plan) computeKeyValues(r *ranking, values, sales, operands []int64) {
+	first, second := sales, operands
+	if r.measure.operands[0] == r.operand {
+		first, second = operands, sales
+	}
+	switch {
+	case p.positions[r.operand.id] < 0: // A department has no baskets.
 		for store := range values {
-			values[store] = sales[store] - operands[store]
+			values[store] = model.Null
 		}
-	case measureAverageBasket:
+	case r.measure.Kind == measures.KindDifference:
+		subtractColumns(values, first, second)
+	case r.measure.Kind == measures.KindRatio:
+		scale := r.measure.getRatioScale()
 		for store := range values {
-			values[store] = divideValues(sales[store], operands[store], ratioPrecision)
-		}
-	case measureReturnRate:
-		for store := range values {
-			values[store] = divideValues(operands[store], sales[store], basisPoints*ratioPrecision)
+			values[store] = divideValues(first[store], second[store], scale)
 		}
 	default:
 		copy(values, operands)

@@ -3,206 +3,229 @@ package scan
 import (
 	"slices"
 	"sync"
-
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
 )
 
-// pageSize is the number of accumulators in a page, unless one record needs more.
-const pageSize = 1 << 13
+const (
+	// initialValueCount bounds the first allocation of a table, which is for all records that its plan allows.
+	initialValueCount = 1 << 14
+	// maxDoubledValueCount is the size from which a table grows by a quarter, so that little of its limit is unused.
+	maxDoubledValueCount = 1 << 21
+	// maxPooledBytes keeps large tables out of tablePool, where they would outlive their reservation.
+	maxPooledBytes = 4 << 20
+	// maxSearchedKeys is the number of time buckets up to which a search is faster than a map.
+	maxSearchedKeys = 8
+	bucketBytes     = 128
+)
 
-var pagePool = sync.Pool{New: func() any { return new([pageSize]int64) }}
-
-// minPooledGroups is the number of store groups from which a bucket is recycled. A ranking has a group for every store,
-// although few of them have a record. Recycling a small bucket costs more in cache misses than allocating it.
-const minPooledGroups = 1 << 8
-
-var largeBucketPool = sync.Pool{New: func() any { return new(timeBucket) }}
-
-// Table holds the sums of a query, or of a part of its shards, as one record for each time bucket and store group that
-// has cells. It is not safe for concurrent use.
+// Table holds the sums of a query, or of a part of its stores, as columns. It has a record for each time bucket and
+// store group with cells. Each accumulator of the plan is a column with groupCount values for each record, and each
+// pair count is a column with one. A Table is not safe for concurrent use.
 type Table struct {
-	plan    *Plan
-	memory  *MemoryReservation
-	buckets map[timeKey]*timeBucket
-	// bucketList has the values of buckets. They are mostly added in order, which makes sorting them cheap.
-	bucketList []*timeBucket
-	pages      [][]int64
-	// totals holds the results of getUnallocated, getUndated, getStoreFootfall for each side, and getPrunedRecord.
+	plan   *Plan
+	memory *MemoryReservation
+	// countedBytes is its part of memory.
+	countedBytes int
+
+	// keys has the key of each time bucket. bucketsByKey is empty up to maxSearchedKeys.
+	keys         []timeKey
+	bucketsByKey map[timeKey]uint32
+	records      []recordKey
+	// recordIndexes holds 1 + the index of a record, or 0, by bucket and store group. Its spare capacity is zero.
+	recordIndexes []uint32
+	// values holds the columns in order, each with room for capacity records. It is zero after the last record.
+	values   []int64
+	capacity int
+	// totals holds the results of getUnallocated, getUndated, and getStoreBaskets for each side.
 	totals []int64
-	// prunedCount is the number of records that PruneRecords has left in pages.
-	prunedCount int
-	// SetDoubts sets doubts, and the caches of it.
-	doubts             layout.Doubts
-	getReportedCaveats func() caveatIndex
-	flagTests          map[bucketDays]*flagTests
-	flagged            [layout.DayFlagCount]*layout.FlaggedDays
-	testedFlags        uint8
-	// splitGroups caches the shares that isSplit computes, by the caveat's kind and product.
-	splitGroups map[[2]int][]memberShare
+
+	rowDoubts
 }
 
-type timeBucket struct {
-	key        timeKey
-	records    []recordAddress // By store group.
-	flagTests  *flagTests      // See Table.getFlagTests.
-	bucketDays                 // See Plan.findBucketDays.
-}
+type recordKey struct{ bucket, storeGroup uint32 }
 
-// recordAddress holds 1 + a page index in its high 16 bits and an offset in its low 16 bits. It is 0 for no record.
-type recordAddress uint32
+// prunedRecord sums the records that have none of the plan's top rows. It exists only if the plan has a Top, and then
+// has no key.
+const prunedRecord = 0
 
+var tablePool = sync.Pool{New: func() any { return &Table{bucketsByKey: map[timeKey]uint32{}} }}
+
+// NewTable returns an empty table. Release recycles it.
 func NewTable(p *Plan, memory *MemoryReservation) *Table {
-	totalCount := 2*p.groupWidth + 2*int(sideCount)
+	t := tablePool.Get().(*Table)
+	t.plan, t.memory = p, memory
+	t.totals = append(t.totals[:0], make([]int64, 2*p.accumulatorCount+2*int(sideCount))...)
 	if p.Spec.Top != nil {
-		totalCount += p.recordSize
+		t.reserveRecords(1)
+		t.records = append(t.records, recordKey{})
 	}
-	return &Table{
-		plan: p, memory: memory, buckets: map[timeKey]*timeBucket{}, totals: make([]int64, totalCount),
-		getReportedCaveats: listNoCaveats,
-	}
+	return t
 }
 
-// getUnallocated returns the groupWidth accumulators of the cells that only overlap the filter.
-func (t *Table) getUnallocated() []int64 { return t.totals[:t.plan.groupWidth] }
-
-// getUndated returns the groupWidth accumulators of the cells in sums.Undated.
-func (t *Table) getUndated() []int64 { return t.totals[t.plan.groupWidth:][:t.plan.groupWidth] }
-
-// getStoreFootfall returns a side's footfall over all products: in the cells inside the query, and in those that may
-// be.
-func (t *Table) getStoreFootfall(s comparisonOperand) []int64 {
-	return t.totals[2*t.plan.groupWidth+2*int(s):][:2]
+// Release recycles t, which must not be used afterward. Its memory stays counted.
+func (t *Table) Release() {
+	if 8*cap(t.values)+4*cap(t.recordIndexes)+bucketBytes*cap(t.keys) > maxPooledBytes {
+		return
+	}
+	for _, key := range t.records[t.getFirstRecord():] {
+		*t.findRecordIndex(key) = 0
+	}
+	clear(t.bucketsByKey)
+	t.rowDoubts.reset()
+	*t = Table{
+		keys: t.keys[:0], bucketsByKey: t.bucketsByKey, records: t.records[:0], recordIndexes: t.recordIndexes[:0],
+		values: t.values[:0], totals: t.totals, rowDoubts: t.rowDoubts,
+	}
+	tablePool.Put(t)
 }
 
-// getPrunedRecord returns the sum of the records that PruneRecords has removed. It is empty if the plan does not prune.
-func (t *Table) getPrunedRecord() []int64 { return t.totals[2*t.plan.groupWidth+2*int(sideCount):] }
+func (t *Table) countBytes(byteCount int) {
+	t.countedBytes += byteCount
+	t.memory.addBytes(byteCount)
+}
 
-// HasUnallocated reports whether a cell of any side only overlaps the filter, even if its amounts cancel out.
-func (t *Table) HasUnallocated() bool {
+// getFirstRecord returns the index of the first record that has a key.
+func (t *Table) getFirstRecord() int {
+	if t.plan.Spec.Top != nil {
+		return prunedRecord + 1
+	}
+	return 0
+}
+
+// getColumn returns the values of a column, and their number for each record. The accumulators come first, and then the
+// pair counts. The result is valid until a record is added.
+func (t *Table) getColumn(column int) (values []int64, width int) {
+	start, width := t.plan.locateColumn(column)
+	return t.values[start*t.capacity:][:width*len(t.records)], width
+}
+
+// getAccumulator is getColumn for an accumulator. A group's value is at record*groupCount + group.
+func (t *Table) getAccumulator(accumulator int) []int64 {
+	width := t.plan.groupCount
+	return t.values[accumulator*width*t.capacity:][:width*len(t.records)]
+}
+
+// getPairCounts is getColumn for a measure of sums.CountedPairs and an index into pairOffsets.
+func (t *Table) getPairCounts(offsetIndex, count int) []int64 {
+	values, _ := t.getColumn(t.plan.accumulatorCount + offsetIndex*t.plan.pairCountWidth + count)
+	return values
+}
+
+// getUnallocated returns, by accumulator, the sums of the cells that only overlap the filter.
+func (t *Table) getUnallocated() []int64 { return t.totals[:t.plan.accumulatorCount] }
+
+// getUndated returns, by accumulator, the sums of the cells in sums.Undated.
+func (t *Table) getUndated() []int64 {
+	return t.totals[t.plan.accumulatorCount:][:t.plan.accumulatorCount]
+}
+
+// getStoreBaskets returns a side's baskets over all products: in the cells inside the query, and in those that may be.
+func (t *Table) getStoreBaskets(s sideIndex) []int64 {
+	return t.totals[2*t.plan.accumulatorCount+2*int(s):][:2]
+}
+
+// findBucket returns the index of the time bucket with key, and adds it if there is none.
+func (t *Table) findBucket(key timeKey) uint32 {
+	if len(t.keys) <= maxSearchedKeys {
+		if bucket := slices.Index(t.keys, key); bucket >= 0 {
+			return uint32(bucket)
+		}
+	} else if bucket, found := t.bucketsByKey[key]; found {
+		return bucket
+	}
+	t.keys = append(t.keys, key)
+	for bucket := len(t.bucketsByKey); bucket < len(t.keys) && len(t.keys) > maxSearchedKeys; bucket++ {
+		t.bucketsByKey[t.keys[bucket]] = uint32(bucket)
+	}
+	// Counting takes the budget's mutex, so small buckets are counted together.
+	groupCount := len(t.plan.Selection.GroupStores)
+	if batchSize := max(1, 256/(groupCount+1)); (len(t.keys)-1)%batchSize == 0 {
+		t.countBytes(batchSize * (bucketBytes + 4*groupCount))
+	}
+	t.recordIndexes = slices.Grow(t.recordIndexes, groupCount)[:len(t.keys)*groupCount]
+	return uint32(len(t.keys) - 1)
+}
+
+func (t *Table) findRecordIndex(key recordKey) *uint32 {
+	return &t.recordIndexes[int(key.bucket)*len(t.plan.Selection.GroupStores)+int(key.storeGroup)]
+}
+
+// findRecord returns the index of the record with key, and adds it if there is none.
+func (t *Table) findRecord(key recordKey) int {
+	index := t.findRecordIndex(key)
+	if *index == 0 {
+		if len(t.records) == t.capacity {
+			t.reserveRecords(len(t.records) + 1)
+		}
+		t.records = append(t.records, key)
+		*index = uint32(len(t.records))
+	}
+	return int(*index - 1)
+}
+
+// reserveRecords makes room for at least recordCount records.
+func (t *Table) reserveRecords(recordCount int) {
 	p := t.plan
-	mayHaveCaveat := p.hasProductFilter || p.hasHourFilter()
-	return !isZero(t.getUnallocated()) || t.hasMisplacedSales() || t.hasUnallocatedReplay() ||
-		mayHaveCaveat && t.hasUnboundedSums(new(p.getTotalKey()))
-}
-
-func (t *Table) getBucket(key timeKey) *timeBucket {
-	bucket := t.buckets[key]
-	if bucket == nil {
-		const bucketOverheadBytes = 160
-		groupCount := len(t.plan.Selection.GroupStores)
-		t.memory.addBytes(bucketOverheadBytes + 4*groupCount)
-		if groupCount >= minPooledGroups {
-			bucket = largeBucketPool.Get().(*timeBucket)
-		} else {
-			bucket = &timeBucket{}
+	if recordCount <= t.capacity {
+		return
+	}
+	capacity := 2 * t.capacity
+	if t.capacity == 0 {
+		capacity = min(p.estimateRecordCount(), initialValueCount/max(1, p.recordSize))
+		if top := p.Spec.Top; top != nil { // A ranking reads few stores beside its rows.
+			capacity = min(capacity+1, 2*int(top.Limit))
 		}
-		bucket.key, bucket.records = key, append(bucket.records[:0], make([]recordAddress, groupCount)...)
-		bucket.bucketDays = bucketDays{} // A recycled bucket has those of another query.
-		t.buckets[key], t.bucketList = bucket, append(t.bucketList, bucket)
+	} else if len(t.values) > maxDoubledValueCount {
+		capacity = t.capacity + t.capacity/4
 	}
-	return bucket
+	t.resizeColumns(max(capacity, recordCount))
 }
 
-// sortBuckets returns the buckets in ascending order of key.
-func (t *Table) sortBuckets() []*timeBucket {
-	slices.SortFunc(t.bucketList, func(a, b *timeBucket) int { return slices.Compare(a.key[:], b.key[:]) })
-	return t.bucketList
-}
-
-// getRecord returns a store group's accumulators, and allocates them on first use.
-func (t *Table) getRecord(bucket *timeBucket, storeGroup uint32) []int64 {
-	if bucket.records[storeGroup] == 0 {
-		bucket.records[storeGroup] = t.allocateRecord()
+// resizeColumns moves the columns apart, within their array if it has room.
+func (t *Table) resizeColumns(capacity int) {
+	p, values := t.plan, t.values
+	t.countBytes((capacity - t.capacity) * (8*p.recordSize + 8))
+	if length := capacity * p.recordSize; length <= cap(values) {
+		values = values[:length]
+	} else {
+		values = make([]int64, length)
 	}
-	return t.resolveAddress(bucket.records[storeGroup])
-}
-
-func (t *Table) resolveAddress(address recordAddress) []int64 {
-	return t.pages[address>>16-1][uint16(address):][:t.plan.recordSize]
-}
-
-func (t *Table) allocateRecord() recordAddress {
-	size, pageCount := t.plan.recordSize, len(t.pages)
-	if pageCount == 0 || len(t.pages[pageCount-1])+size > cap(t.pages[pageCount-1]) {
-		t.memory.addBytes(8 * max(pageSize, size))
-		if size > pageSize {
-			t.pages = append(t.pages, make([]int64, 0, size))
-		} else {
-			t.pages = append(t.pages, pagePool.Get().(*[pageSize]int64)[:0])
-		}
-		pageCount++
+	for column := p.columnCount - 1; column >= 0; column-- {
+		start, width := p.locateColumn(column)
+		old, _ := t.getColumn(column)
+		moved := values[start*capacity:][:width*capacity]
+		clear(moved[copy(moved, old):])
 	}
-	page := &t.pages[pageCount-1]
-	address := recordAddress(pageCount<<16 | len(*page))
-	*page = (*page)[:len(*page)+size]
-	clear((*page)[uint16(address):])
-	return address
+	t.values, t.capacity = values, capacity
 }
 
-func (t *Table) countAccumulators() (count int) {
-	for _, page := range t.pages {
-		count += len(page)
-	}
-	return count
-}
-
-// ReleaseRecords recycles the records of t. Only its totals may be used afterward.
-func (t *Table) ReleaseRecords() {
-	for _, page := range t.pages {
-		if cap(page) == pageSize {
-			pagePool.Put((*[pageSize]int64)(page[:pageSize]))
-		}
-	}
-	for _, bucket := range t.bucketList {
-		bucket.release()
-	}
-	t.pages, t.buckets, t.bucketList = nil, nil, nil
-}
-
-func (b *timeBucket) release() {
-	if len(b.records) >= minPooledGroups {
-		b.flagTests = nil
-		largeBucketPool.Put(b)
-	}
-}
-
-// subtractRecordsFromTotals prepares the totals for a scan of all stores into the pruned record, which adds the stores
-// that have records a second time.
-func (t *Table) subtractRecordsFromTotals() {
-	clear(t.totals)
-	pruned := t.getPrunedRecord()
-	for _, page := range t.pages {
-		for record := range slices.Chunk(page, len(pruned)) {
-			for index, value := range record {
-				pruned[index] -= value
-			}
-		}
-	}
-}
-
-// Merge adds other to t, and takes over its pages: other must not be used afterward.
+// Merge adds other to t, and releases it.
 func (t *Table) Merge(other *Table) {
+	other.countBytes(-other.countedBytes)
 	addVector(t.totals, other.totals)
-	pageOffset := recordAddress(len(t.pages) << 16)
-	t.pages = append(t.pages, other.pages...)
-	for _, source := range other.bucketList {
-		target := t.buckets[source.key]
-		if target == nil {
-			t.buckets[source.key], t.bucketList, target = source, append(t.bucketList, source), source
-		}
-		for group, address := range source.records {
-			switch {
-			case address == 0:
-			case target == source || target.records[group] == 0:
-				target.records[group] = address + pageOffset
-			default:
-				addVector(t.resolveAddress(target.records[group]), other.resolveAddress(address))
-			}
-		}
-		if target != source {
-			source.release()
+	firstRecord, newCount := other.getFirstRecord(), 0
+	s := getScratch()
+	defer s.release()
+	buckets, targets := s.codes.Allocate(len(other.keys)), s.codes.AllocateZeros(len(other.records))
+	for bucket, key := range other.keys {
+		buckets[bucket] = t.findBucket(key)
+	}
+	for _, key := range other.records[firstRecord:] {
+		if *t.findRecordIndex(recordKey{buckets[key.bucket], key.storeGroup}) == 0 {
+			newCount++
 		}
 	}
+	t.reserveRecords(len(t.records) + newCount)
+	for record, key := range other.records[firstRecord:] {
+		targets[firstRecord+record] = uint32(t.findRecord(recordKey{buckets[key.bucket], key.storeGroup}))
+	}
+	for column := range t.plan.columnCount {
+		values, width := t.getColumn(column)
+		added, _ := other.getColumn(column)
+		for record, target := range targets {
+			addVector(values[int(target)*width:], added[record*width:][:width])
+		}
+	}
+	other.Release()
 }
 
 func addVector(target, source []int64) {
@@ -210,4 +233,8 @@ func addVector(target, source []int64) {
 	for index, value := range source {
 		target[index] += value
 	}
+}
+
+func isZero(values []int64) bool {
+	return !slices.ContainsFunc(values, func(value int64) bool { return value != 0 })
 }

@@ -1,10 +1,12 @@
 package scan
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
-	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // maxResponseBytes bounds the encoded sums of one table.
@@ -12,60 +14,70 @@ const maxResponseBytes = 60 << 20
 
 var errMalformedTable = errors.New("malformed table in a sub-query response")
 
-// EncodeTable returns the message of t, or a refusal if its records exceed maxResponseBytes.
-func EncodeTable(t *Table) (*querypb.Table, error) {
-	message := &querypb.Table{Totals: t.totals}
-	const usualBytesPerValue = 3
-	accumulatorCount := t.countAccumulators() - t.prunedCount*t.plan.recordSize
-	buffer := make([]byte, 0, min(usualBytesPerValue*accumulatorCount, maxResponseBytes))
-	buckets := t.sortBuckets()
-	// The message outlives t. Its buckets share these arrays.
-	encodedBuckets, keys := make([]querypb.TimeBucket, len(buckets)), make([]timeKey, len(buckets))
-	groups := make([]uint32, 0, accumulatorCount/max(1, t.plan.recordSize))
-	message.Buckets = make([]*querypb.TimeBucket, len(buckets))
-	for index, bucket := range buckets {
-		firstGroup, start := len(groups), len(buffer)
-		for group, address := range bucket.records {
-			if address != 0 {
-				groups, buffer = append(groups, uint32(group)), encoding.AppendVarints(buffer, t.resolveAddress(address))
-			}
+// EncodeTable returns the encoding of t, or a refusal if that exceeds maxResponseBytes. It is never empty. See
+// docs/internals/formats/subquery.md.
+func EncodeTable(t *Table) ([]byte, error) {
+	s := getScratch()
+	defer s.release()
+	output := binary.AppendUvarint(encoding.AppendVarints(s.bytes[:0], t.totals), uint64(len(t.keys)))
+	var previous timeKey
+	for _, key := range t.keys {
+		for index, value := range key {
+			output = binary.AppendVarint(output, value-previous[index])
 		}
-		if len(buffer) > maxResponseBytes {
-			return nil, newTooManyRowsError(
-				"one aggregator's part of the result is over the limit of %d MiB", maxResponseBytes>>20,
-			)
-		}
-		encoded := &encodedBuckets[index]
-		keys[index], message.Buckets[index] = bucket.key, encoded
-		encoded.Key, encoded.StoreGroups, encoded.Records = keys[index][:], groups[firstGroup:], buffer[start:]
+		previous = key
 	}
-	return message, nil
+	records := t.records[t.getFirstRecord():]
+	output = binary.AppendUvarint(output, uint64(len(records)))
+	for _, key := range records {
+		output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(key.bucket)), uint64(key.storeGroup))
+	}
+	for column := 0; column < t.plan.columnCount && len(output) <= maxResponseBytes; column++ {
+		values, _ := t.getColumn(column)
+		output = encoding.AppendVarints(output, values)
+	}
+	s.bytes = output
+	switch {
+	case len(output) > maxResponseBytes:
+		return nil, newTooManyRowsError(
+			"one aggregator's part of the result is over the limit of %d MiB", maxResponseBytes>>20)
+	case cap(output) > maxPooledBytes:
+		return output, nil
+	}
+	return bytes.Clone(output), nil
 }
 
 // DecodeTable validates a peer's table of the plan p, and counts it in memory.
-func DecodeTable(message *querypb.Table, p *Plan, memory *MemoryReservation) (*Table, error) {
-	t := NewTable(p, memory)
-	if len(message.GetTotals()) != len(t.totals) {
-		return nil, errMalformedTable
-	}
-	copy(t.totals, message.Totals)
-	for _, encoded := range message.Buckets {
-		if len(encoded.Key) != len(timeKey{}) {
-			return nil, errMalformedTable
+func DecodeTable(encoded []byte, p *Plan, memory *MemoryReservation) (*Table, error) {
+	t, decoder := NewTable(p, memory), encoding.NewDecoder(encoded)
+	decoder.ReadVarints(t.totals)
+	var key timeKey
+	for bucket := range uint32(decoder.ReadCount(decoder.Len())) {
+		for index := range key {
+			key[index] += decoder.ReadVarint()
 		}
-		bucket, decoder := t.getBucket(timeKey(encoded.Key)), encoding.NewDecoder(encoded.Records)
-		for _, group := range encoded.StoreGroups {
-			if int(group) >= len(bucket.records) {
-				return nil, errMalformedTable
-			}
-			decoder.ReadVarints(t.getRecord(bucket, group))
-		}
-		if !decoder.IsComplete() {
+		if int64(cell.Day(key[0])) != key[0] || !p.Ranges[0].Contains(cell.Day(key[0])) || t.findBucket(key) != bucket {
 			return nil, errMalformedTable
 		}
 		if err := memory.CheckLimits(); err != nil {
 			return nil, err
 		}
 	}
-	return t, nil
+	recordCount := t.getFirstRecord() + decoder.ReadCount(decoder.Len()/max(1, p.recordSize)) // A value takes a byte.
+	t.reserveRecords(recordCount)
+	for record := t.getFirstRecord(); record < recordCount; record++ {
+		bucket, group := decoder.ReadUvarint(), decoder.ReadUvarint()
+		if bucket >= uint64(len(t.keys)) || group >= uint64(len(p.Selection.GroupStores)) ||
+			t.findRecord(recordKey{uint32(bucket), uint32(group)}) != record {
+			return nil, errMalformedTable
+		}
+	}
+	for column := range p.columnCount {
+		values, _ := t.getColumn(column)
+		decoder.ReadVarints(values)
+	}
+	if !decoder.IsComplete() {
+		return nil, errMalformedTable
+	}
+	return t, memory.CheckLimits()
 }

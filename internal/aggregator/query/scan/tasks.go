@@ -34,7 +34,7 @@ type Task struct {
 	parts []scanPartition
 	// ranking is set in the only task of a group that is scanned by key.
 	ranking *ranking
-	// isPruned means that the sums go to Table.getPrunedRecord.
+	// isPruned means that the sums go to prunedRecord.
 	isPruned bool
 }
 

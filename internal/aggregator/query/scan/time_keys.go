@@ -3,8 +3,8 @@ package scan
 import (
 	"math"
 	"slices"
+	"time"
 
-	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -72,54 +72,35 @@ func (p *Plan) buildTimeKey(day cell.Day, c *layout.Calendar, slot cell.Slot) ti
 	return key
 }
 
-// dimensionCoder gives each row its code in one dimension.
-type dimensionCoder struct {
-	axis   int
-	labels []string // In the order of their rows.
-	codes  []uint32 // By the row's group on the axis.
-}
-
-func (c *dimensionCoder) getCode(r *row) uint32 { return c.codes[r.groups[c.axis]] }
-
-func newCoder[Group any](axis int, labels []string, groups []Group, getCode func(Group) uint32) dimensionCoder {
-	coder := dimensionCoder{axis: axis, labels: labels, codes: make([]uint32, len(groups))}
-	for index, group := range groups {
-		coder.codes[index] = getCode(group)
-	}
-	return coder
-}
-
-// buildCoder returns the coder of an element of group_by.
-func (p *Plan) buildCoder(name string, buckets []*timeBucket) dimensionCoder {
-	l, d := p.layout, layout.Dimension(slices.Index(layout.DimensionNames, name))
+// findBucketDays returns the days whose cells can go to the time bucket with key.
+func (p *Plan) findBucketDays(key *timeKey) layout.DaySet {
+	first, localTime := cell.Day(key[0]), key.getValue(p.layout.Catalog, layout.DimensionHour)
+	utcTime, days := key.getValue(p.layout.Catalog, layout.DimensionUTCHour), cell.DayRange{First: cell.MaxDay}
+	addDay := func(day cell.Day) { days = cell.DayRange{First: min(days.First, day), Last: max(days.Last, day)} }
 	switch {
-	case d == layout.DimensionStore:
-		return dimensionCoder{axisStore, l.Stores.Labels, p.Selection.GroupRanks}
-	case d < 0 || layout.StoreDimensions.Has(d):
-		labels, getCode := l.GetStoreDimension(name, p.Spec)
-		return newCoder(axisStore, labels, p.Selection.GroupStores, getCode)
-	case d == layout.DimensionDepartment:
-		getCode := func(group productGroup) uint32 { return group.department }
-		return newCoder(axisProduct, l.Departments.Labels, p.productGroups, getCode)
-	case d == layout.DimensionCategory:
-		getCode := func(group productGroup) uint32 { return group.category }
-		return newCoder(axisProduct, l.Categories.Labels, p.productGroups, getCode)
-	}
-	values := make([]int64, len(buckets))
-	for index, bucket := range buckets {
-		values[index] = bucket.key.getValue(l.Catalog, d)
-	}
-	distinct := slices.DeleteFunc(slices.Clone(values), func(value int64) bool { return value == nullTime })
-	slices.Sort(distinct)
-	distinct = slices.Compact(distinct)
-	labels := make([]string, len(distinct))
-	for index, value := range distinct {
-		labels[index] = layout.FormatTime(l.Catalog, d, value)
-	}
-	return newCoder(axisTime, labels, values, func(value int64) uint32 {
-		if code, found := slices.BinarySearch(distinct, value); found {
-			return uint32(code)
+	case p.dimensions.Has(layout.DimensionDay):
+		addDay(first)
+	case localTime != nullTime:
+		for _, calendar := range p.Selection.Calendars {
+			startHour := calendar.GetStartHour(cell.Day(localTime / cell.SecondsPerDay))
+			day := cell.Day((localTime - int64(startHour)*cell.SecondsPerHour) / cell.SecondsPerDay)
+			addDay(day)
+			for other := max(day-1, p.First); other <= min(day+1, p.Last) && calendar.CanShareLabels(); other++ {
+				if slices.Contains(calendar.GetHours(other).LocalStart[:], localTime) {
+					addDay(other)
+				}
+			}
 		}
-		return model.NullCode
-	})
+		days = cell.DayRange{First: max(days.First, p.First), Last: min(days.Last, p.Last)}
+	case utcTime != nullTime:
+		for _, calendar := range p.Selection.Calendars {
+			day, _ := calendar.Rules.GetSlot(time.Unix(utcTime, 0))
+			addDay(min(max(day, p.First), p.Last))
+		}
+	case p.dimensions.Has(layout.DimensionDayOfWeek):
+		return layout.DaySet{DayRange: cell.DayRange{First: first, Last: p.getPeriod(first).Last}, Step: cell.DaysPerWeek}
+	default:
+		days = cell.DayRange{First: first, Last: p.getPeriod(first).Last}
+	}
+	return layout.DaySet{DayRange: days, Step: 1}
 }

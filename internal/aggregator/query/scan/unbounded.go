@@ -3,10 +3,10 @@ package scan
 import (
 	"slices"
 
-	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/measures"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -15,8 +15,9 @@ import (
 
 // figure describes one sum of a row, as far as the caveats depend on it.
 type figure struct {
-	*rowKey
-	offset cell.Day
+	*row
+	// rangeIndex is that of its days in Scope.Ranges.
+	rangeIndex int
 	// isRefund is false for sales, units and baskets.
 	isRefund bool
 	// isFootfall is set for the count of all transactions, which only the excess of a gateway's restore can lower.
@@ -71,45 +72,57 @@ func (t *Table) isSplit(caveat *layout.Caveat, productGroup int) bool {
 
 // isUnbounded reports whether the cells give no true bounds of f.
 func (t *Table) isUnbounded(f figure) bool {
-	p, hasSomeHours := t.plan, f.isCutByHour || t.plan.hasHourFilter()
-	if f.bucket != nil {
-		hasHour := slices.Min(f.bucket.key[1:]) != nullTime
-		if p.productGroups[f.productGroup].isFolded || !hasHour && p.dimensions&layout.HourDimensions != 0 {
+	p, productGroup, hasSomeHours := t.plan, int(f.groups[axisProduct]), f.isCutByHour || t.plan.hasHourFilter()
+	if !f.isTotal() {
+		hasHour := slices.Min(t.keys[f.groups[axisTime]][1:]) != nullTime
+		if p.productGroups[productGroup].isFolded || !hasHour && p.dimensions&layout.HourDimensions != 0 {
 			return false // The row is an exact sum of folded cells.
 		}
 		hasSomeHours = hasSomeHours || hasHour
 	}
-	if !f.isCompared && t.hasFlag(f.rowKey, layout.FlagUnallocatedReplay, f.offset) &&
-		(hasSomeHours || t.isSplit(&layout.Caveat{Product: cell.RestOfStore}, f.productGroup)) {
+	if !f.isCompared && t.hasFlag(f.row, layout.FlagUnallocatedReplay, f.rangeIndex) &&
+		(hasSomeHours || t.isSplit(&layout.Caveat{Product: cell.RestOfStore}, productGroup)) {
 		return true
 	}
-	return p.hasCaveat(t.getReportedCaveats(), f.rowKey, f.offset, func(c *layout.Caveat) bool {
+	return t.hasCaveat(f.row, f.rangeIndex, func(c *layout.Caveat) bool {
 		if !c.IsUnconditional && (!f.hasFoldedSales || f.isFootfall) || f.isFootfall && c.Kind != wire.Caveat_NEGATIVE_HOUR {
 			return false
 		}
 		switch c.Kind {
 		case wire.Caveat_NEGATIVE_HOURLY_CATEGORY:
-			return !f.isRefund && (p.isHourly || f.isCutByHour) && t.isSplit(c, f.productGroup)
+			return !f.isRefund && (p.isHourly || f.isCutByHour) && t.isSplit(c, productGroup)
 		case wire.Caveat_NEGATIVE_DAILY_CATEGORY:
-			return !f.isRefund && !p.isHourly && t.isSplit(c, f.productGroup)
+			return !f.isRefund && !p.isHourly && t.isSplit(c, productGroup)
 		case wire.Caveat_NEGATIVE_HOUR:
 			return !f.isRefund && hasSomeHours
 		case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:
 			return f.isRefund && p.Spec.RefundsByReturnDate == (c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID) &&
-				(hasSomeHours && c.Product == cell.RestOfStore || t.isSplit(c, f.productGroup))
+				(hasSomeHours && c.Product == cell.RestOfStore || t.isSplit(c, productGroup))
 		}
-		return c.Kind == wire.Caveat_OUTDATED_CATALOG && t.isSplit(c, f.productGroup)
+		return c.Kind == wire.Caveat_OUTDATED_CATALOG && t.isSplit(c, productGroup)
 	})
 }
 
 // hasUnboundedSums reports whether a row may have amounts that no accumulator shows, in any of the query's ranges.
-func (t *Table) hasUnboundedSums(key *rowKey) bool {
-	mayHaveCaveat := t.getReportedCaveats() != nil || t.hasUnallocatedReplay()
-	return mayHaveCaveat && slices.ContainsFunc(t.plan.Ranges, func(days cell.DayRange) bool {
-		offset := t.plan.First - days.First
-		return t.isUnbounded(figure{rowKey: key, offset: offset}) ||
-			t.plan.needsRefunds() && t.isUnbounded(figure{rowKey: key, offset: offset, isRefund: true})
-	})
+func (t *Table) hasUnboundedSums(r *row) bool {
+	if t.getCaveats() == nil && !t.hasUnallocatedReplay() {
+		return false
+	}
+	for rangeIndex := range t.plan.Ranges {
+		if t.isUnbounded(figure{row: r, rangeIndex: rangeIndex}) ||
+			t.plan.needsRefunds() && t.isUnbounded(figure{row: r, rangeIndex: rangeIndex, isRefund: true}) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasUnallocated reports whether a cell of any side only overlaps the filter, even if its amounts cancel out.
+func (t *Table) HasUnallocated() bool {
+	p, total := t.plan, t.plan.getTotalRow()
+	mayHaveCaveat := p.hasProductFilter || p.hasHourFilter()
+	return !isZero(t.getUnallocated()) || t.hasMisplacedSales() || t.hasUnallocatedReplay() ||
+		mayHaveCaveat && t.hasUnboundedSums(&total)
 }
 
 // mayOmitUnboundedRows reports whether a row may have amounts that no accumulator shows, although it is not listed.
@@ -120,18 +133,20 @@ func (t *Table) mayOmitUnboundedRows() bool {
 	if t.hasUnallocatedReplay() {
 		return true
 	}
-	index := t.getReportedCaveats()
+	index := t.getCaveats()
 	return index != nil && slices.ContainsFunc(index[len(index)-1], func(c layout.Caveat) bool {
 		isRefund := c.Kind == wire.Caveat_NEGATIVE_REFUND || c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID
 		return c.IsUnconditional && (!isRefund || t.plan.needsRefunds())
 	})
 }
 
-// mayBeCutByHour reports whether a compared side of r has an open day, or may have the current day of a closed store.
-func (b *rowBlock) mayBeCutByHour(r *rowSums, stat statistic, comparison int) bool {
-	hasUnpairedHours := b.getPairCount(r, comparison, sums.PairedHours) < b.getPairCount(r, comparison, sums.KnownHours)
-	return b.getPairCount(r, comparison, sums.OpenHours) > 0 ||
-		b.Spec.ChainTime != 0 && stat >= statisticCurrentTotal && hasUnpairedHours
+// mayBeCutByHour reports whether a compared side of a row has an open day, or may have the current day of a closed
+// store.
+func (e *evaluator) mayBeCutByHour(index int, s side) bool {
+	getCount := func(count cell.Measure) int64 { return e.getPairCounts(s.comparison, count)[index] }
+	hasUnpairedHours := getCount(sums.PairedHours) < getCount(sums.KnownHours)
+	return getCount(sums.OpenHours) > 0 ||
+		e.Spec.ChainTime != 0 && s.statistic >= statisticCurrentTotal && hasUnpairedHours
 }
 
 // hasMisplacedSales reports whether a row by product may have sales of another one. No folded row would show that.
@@ -140,7 +155,7 @@ func (t *Table) hasMisplacedSales() bool {
 	if p.dimensions&layout.ProductDimensions == 0 || p.categoryGroups[p.layout.Index.UnknownCategory] == 0 {
 		return false // Under a filter without the unknown category, such sales are missing from the total too.
 	}
-	index := t.getReportedCaveats()
+	index := t.getCaveats()
 	return index != nil && slices.ContainsFunc(index[len(index)-1], func(c layout.Caveat) bool {
 		return c.Kind == wire.Caveat_OUTDATED_CATALOG
 	})
@@ -148,64 +163,35 @@ func (t *Table) hasMisplacedSales() bool {
 
 // hasUnallocatedReplay reports whether the query divides by product or hour a store-day whose replayed sales have none.
 func (t *Table) hasUnallocatedReplay() bool {
-	return (t.plan.hasProducts || t.plan.isHourly) && t.hasFlagInScope(layout.FlagUnallocatedReplay)
+	return (t.plan.hasProducts || t.plan.isHourly) && t.findFlaggedDays(layout.FlagUnallocatedReplay) != nil
 }
 
-// getSideOffset returns the number of days by which the side of a statistic precedes the range.
-func (p *Plan) getSideOffset(stat statistic, comparison int) cell.Day {
-	if stat == statisticPrevious || stat == statisticPreviousTotal {
-		return p.offsets[comparison]
-	}
-	return 0
-}
-
-// hasUnknownAmounts reports whether a side of r sums a store-day with amounts that are withheld, unreceived or
+// hasUnknownAmounts reports whether a side of a row sums a store-day with amounts that are withheld, unreceived or
 // unverified. Those can have any size and, as coupons and voids, either sign.
-func (b *rowBlock) hasUnknownAmounts(r *rowSums, stat statistic, comparison int) bool {
-	offset := b.getSideOffset(stat, comparison)
-	hasFlag := func(flag layout.DayFlag) bool { return b.table.hasFlag(&r.rowKey, flag, offset) }
-	// Of the days that have not arrived in full, a comparison keeps the open ones, and a total one the silent ones too.
-	return hasFlag(layout.FlagUnverified) ||
-		(stat == statisticValue || b.getPairCount(r, comparison, sums.OpenHours) > 0) && hasFlag(layout.FlagMissing) ||
-		stat >= statisticCurrentTotal && hasFlag(layout.FlagSilent)
+func (e *evaluator) hasUnknownAmounts(index int, s side) bool {
+	bit := uint16(1) << s.getIndex()
+	if e.testedSides[index]&bit == 0 {
+		e.testedSides[index] |= bit
+		t, r, rangeIndex := e.table, &e.rows[index], s.getRangeIndex()
+		// Of the days that have not arrived in full, a comparison keeps the open ones, and a total one the silent ones too.
+		keepsMissingDays := s.statistic == statisticValue || e.getPairCounts(s.comparison, sums.OpenHours)[index] > 0
+		if t.hasFlag(r, layout.FlagUnverified, rangeIndex) ||
+			keepsMissingDays && t.hasFlag(r, layout.FlagMissing, rangeIndex) ||
+			s.statistic >= statisticCurrentTotal && t.hasFlag(r, layout.FlagSilent, rangeIndex) {
+			e.unknownSides[index] |= bit
+		}
+	}
+	return e.unknownSides[index]&bit != 0
 }
 
-// removeFalseBounds sets to null the bounds of an accumulated measure that a doubt could falsify, and its value where
-// the row has no cell.
-func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statistic, comparison int) {
-	if !b.Spec.HasBounds || m.describesFolding() {
-		return
-	}
-	s, mayBeUnbounded := getSide(stat, comparison), b.table.mayHaveCaveats()
-	isUnbounded := func(r *rowSums) bool {
-		return b.table.isUnbounded(figure{
-			rowKey: &r.rowKey, isRefund: m == measureRefundCents || m == measureRefundUnits,
-			isFootfall: m == measureFootfall && !r.isCategory,
-			offset:     b.getSideOffset(stat, comparison), isCompared: s != sideAll,
-			isCutByHour:    s != sideAll && b.mayBeCutByHour(r, stat, comparison),
-			hasFoldedSales: r.hidden[b.sideOffsets[s]+b.positions[measureSales]] != 0,
-		})
-	}
-	for index := range results {
-		r, result := &b.rows[index], &results[index]
-		if !b.needsBounds && !b.isEmpty(r, m, s) {
-			continue
-		}
-		if r.testedSides>>s&1 == 0 && b.hasUnknownAmounts(r, stat, comparison) {
-			r.unknownSides |= 1 << s
-		}
-		r.testedSides |= 1 << s
-		switch {
-		case r.unknownSides>>s&1 == 0 && (!mayBeUnbounded || !isUnbounded(r)):
-		case b.isEmpty(r, m, s):
-			*result = nullInterval
-		default:
-			result.low, result.high = model.Null, model.Null
-		}
-	}
-}
-
-// mayHaveCaveats is false if isUnbounded is false for every figure.
-func (t *Table) mayHaveCaveats() bool {
-	return t.getReportedCaveats() != nil || t.hasFlagInScope(layout.FlagUnallocatedReplay)
+// hasFalseBounds reports whether a doubt could falsify the bounds of an accumulated measure of a row.
+func (e *evaluator) hasFalseBounds(index int, m *measure, s side) bool {
+	t, isCompared := e.table, s.statistic != statisticValue
+	mayBeUnbounded := t.getCaveats() != nil || t.findFlaggedDays(layout.FlagUnallocatedReplay) != nil
+	return e.hasUnknownAmounts(index, s) || mayBeUnbounded && t.isUnbounded(figure{
+		row: &e.rows[index], rangeIndex: s.getRangeIndex(), isRefund: m.Source.IsRefund(),
+		isFootfall: m.Grain == measures.GrainBasket && !e.isCategory(index),
+		isCompared: isCompared, isCutByHour: isCompared && e.mayBeCutByHour(index, s),
+		hasFoldedSales: e.getHidden(measures.Sales, s.getIndex())[index] != 0,
+	})
 }

@@ -4,33 +4,18 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/wire/querypb"
 )
-
-// weeklyBreakdownBit, in querypb.Spec.Measures, asks for the weekly breakdowns.
-const weeklyBreakdownBit = 1 << 13
-
-// resolveWeeks asks for the weekly breakdowns if the query is about categories, and its range contains a whole week.
-func resolveWeeks(l *layout.Layout, spec *querypb.Spec) {
-	if canUseWeeks(spec) && findFirstWeek(l, cell.Day(spec.FirstDay)).Last <= cell.Day(spec.LastDay) {
-		spec.Measures |= weeklyBreakdownBit
-	}
-}
 
 // findFirstWeek returns the first week that starts on or after day.
 func findFirstWeek(l *layout.Layout, day cell.Day) cell.DayRange {
 	return cell.GetWeek(l.Catalog.GetWeekStart(day + cell.DaysPerWeek - 1))
 }
 
-// canUseWeeks reports whether spec reads single categories, and has no dimension or filter that divides every week.
-func canUseWeeks(spec *querypb.Spec) bool {
-	dimensions := layout.DimensionSet(spec.Dimensions)
-	return (len(spec.Categories) > 0 || dimensions.Has(layout.DimensionCategory)) &&
-		spec.Hours == 0 && dimensions&(layout.DailyDimensions|layout.HourDimensions) == 0
-}
-
-func (p *Plan) usesWeeks() bool {
-	return p.Spec.Measures&weeklyBreakdownBit != 0 && canUseWeeks(p.Spec)
+// canUseWeeks reports whether the query reads single categories, has no dimension or filter that divides every week,
+// and has a whole week in its range.
+func (p *Plan) canUseWeeks() bool {
+	return p.readsCategories() && !p.isHourly && p.dimensions&layout.DailyDimensions == 0 &&
+		findFirstWeek(p.layout, p.First).Last <= p.Last
 }
 
 // weeklySide says which breakdowns one side of a step has.
@@ -55,7 +40,7 @@ func (s *Scanner) scanWeeks() error {
 	err := s.scanWeeklySide(weeklySide{statistic: statisticValue}, 0)
 	for comparison, offset := range s.counted.offsets {
 		for _, compared := range comparedWeeklySides {
-			if err == nil && offset%cell.DaysPerWeek == 0 && s.needsSide(getSide(compared.statistic, comparison)) {
+			if err == nil && offset%cell.DaysPerWeek == 0 && s.needsSide(side{compared.statistic, comparison}.getIndex()) {
 				err = s.scanWeeklySide(compared, comparison)
 			}
 		}
@@ -68,9 +53,10 @@ func (s *Scanner) scanWeeklySide(weekly weeklySide, comparison int) error {
 	if err := s.readWeeks(weekly, comparison, s.columns); err != nil {
 		return err
 	}
+	s.findOccupiedLanes()
 	for index := range s.writers {
-		if w := &s.writers[index]; w.plan.usesWeeks() {
-			w.addSide(getSide(weekly.statistic, comparison))
+		if w := &s.writers[index]; w.plan.usesWeeks {
+			w.addSide(s.vector, s.occupied, side{weekly.statistic, comparison}.getIndex())
 		}
 	}
 	return s.checkLimits()

@@ -172,20 +172,3 @@ func (s Sparse) ListCodes() (codes []uint32) {
 	}
 	return codes
 }
-
-// Arena lends dense sets, and keeps its memory when it is reset. The zero value is ready.
-type Arena struct{ words []uint64 }
-
-// Allocate returns an empty set with room for wordCount words. It is valid until Reset.
-func (a *Arena) Allocate(wordCount int) model.StoreSet {
-	const maxChunkWords = 1 << 16
-	if cap(a.words)-len(a.words) < wordCount { // Earlier sets keep the old chunk.
-		a.words = make([]uint64, 0, max(wordCount, min(2*cap(a.words)+wordCount, maxChunkWords)))
-	}
-	start := len(a.words)
-	a.words = a.words[:start+wordCount]
-	return a.words[start : start : start+wordCount]
-}
-
-// Reset ends the loans.
-func (a *Arena) Reset() { a.words = a.words[:0] }

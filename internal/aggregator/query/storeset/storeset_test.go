@@ -27,7 +27,6 @@ func buildSet(codes []uint32) (set model.StoreSet) {
 func TestSparseAgreesWithAMap(t *testing.T) {
 	random, members := rand.New(rand.NewPCG(1, 1)), map[uint32]bool{}
 	var set Sparse
-	var arena Arena
 	for range 2000 {
 		var changes []Change
 		for _, isInserted := range []bool{false, false, true} {
@@ -50,8 +49,7 @@ func TestSparseAgreesWithAMap(t *testing.T) {
 		}
 		selected, initial := buildSet(drawCodes(random)), drawCodes(random)
 		mask, common := NewMask(selected), slices.Collect(buildSet(codes).Intersect(selected).IterateCodes())
-		arena.Reset()
-		target := append(arena.Allocate(20), buildSet(initial)...)
+		target := append(slices.Repeat(model.StoreSet{1}, 20)[:0], buildSet(initial)...)
 		found := set.Overlaps(mask)
 		if set.AddTo(&target, mask) != found || found != (len(common) > 0) ||
 			!slices.Equal(target, buildSet(append(initial, common...))) || set.CountIn(mask) != len(common) ||
