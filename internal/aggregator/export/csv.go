@@ -27,22 +27,32 @@ const formulaPrefixes = "=+@＝＋－＠-"
 // leave the dimension and measure columns empty, so the sum of a column is the sum of the rows.
 func writeRawCSV(writer io.Writer, query *model.Query, result *model.Result) error {
 	s := buildRawSheet(query, result, nil)
-	records := []string{formatRecord(append(s.listNames(), metadataColumns...))}
-	for _, entry := range splitLongEntries(listMetadata(query, result)) {
-		if !entry.isNumber {
-			entry.value = escapeFormula(entry.value)
+	fields, err := formatLabels(s)
+	if err != nil {
+		return err
+	}
+	stream, buffer := textstream.Open(writer)
+	buffer = append(buffer, formatRecord(append(s.listNames(), metadataColumns...))...)
+	hasRows := false
+	visitMetadata(query, result, func(whole metadataEntry) {
+		whole.visitParts(func(entry metadataEntry) {
+			if !entry.isNumber {
+				entry.value = escapeFormula(entry.value)
+			}
+			buffer = stream.FlushIfFull(buffer)
+			for range s.columns {
+				buffer = append(buffer, ',')
+			}
+			for _, field := range [...]string{entry.record, escapeFormula(entry.key), entry.value} {
+				buffer = append(append(buffer, formatField(field)...), ',')
+			}
+			buffer[len(buffer)-1] = '\n'
+		})
+		if !hasRows {
+			buffer, hasRows = appendCSVRows(buffer, stream, s, fields, ",row,,\n"), true
 		}
-		record := append(make([]string, len(s.columns)), entry.record, escapeFormula(entry.key), entry.value)
-		records = append(records, formatRecord(record))
-	}
-	if _, err := io.WriteString(writer, records[0]+records[1]); err != nil {
-		return err
-	}
-	if err := writeCSVRows(writer, s, ",row,,\n"); err != nil {
-		return err
-	}
-	_, err := io.WriteString(writer, strings.Join(records[2:], ""))
-	return err
+	})
+	return stream.Close(buffer)
 }
 
 // writeReadableCSV adds the store versions as the last columns, so that the file stays one table with the query's rows.
@@ -57,10 +67,13 @@ func writeReadableCSV(writer io.Writer, s *sheet) error {
 		columnNumber++
 		s.columns, name = append(s.columns, versions), fmt.Sprint("Store versions ", columnNumber)
 	}
-	if _, err := io.WriteString(writer, byteOrderMark+formatRecord(s.listNames())); err != nil {
+	fields, err := formatLabels(s)
+	if err != nil {
 		return err
 	}
-	return writeCSVRows(writer, s, "\n")
+	stream, buffer := textstream.Open(writer)
+	buffer = append(buffer, byteOrderMark+formatRecord(s.listNames())...)
+	return stream.Close(appendCSVRows(buffer, stream, s, fields, "\n"))
 }
 
 // formatVersions returns the versions of s and its control as JSON objects. Each fits in a spreadsheet's cell, which
@@ -85,7 +98,9 @@ var embeddedFormula = regexp.MustCompile(`[;\t]\s*[` + regexp.QuoteMeta(formulaP
 
 // formatField returns text as one field of a record.
 func formatField(text string) string {
-	if embeddedFormula.MatchString(text) || strings.ContainsAny(text, ",\"\r\n") {
+	const quotedCharacters = ",\"\r\n"
+	mayNeedQuotes := strings.ContainsAny(text, quotedCharacters+";\t") // That is much faster than the pattern.
+	if mayNeedQuotes && (strings.ContainsAny(text, quotedCharacters) || embeddedFormula.MatchString(text)) {
 		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
 	}
 	return text
@@ -100,8 +115,9 @@ func formatRecord(fields []string) string {
 	return strings.Join(formatted, ",") + "\n"
 }
 
-func writeCSVRows(writer io.Writer, s *sheet, rowEnd string) error {
-	fields, err := convertLabels(s, func(c *column, label string, instant time.Time) string {
+// formatLabels returns the field of each label, by column and 1 + code.
+func formatLabels(s *sheet) ([][]string, error) {
+	return convertLabels(s, func(c *column, label string, instant time.Time) string {
 		switch c.valueType {
 		case typeDate, typeMonth:
 			return instant.Format(time.DateOnly)
@@ -110,10 +126,10 @@ func writeCSVRows(writer io.Writer, s *sheet, rowEnd string) error {
 		}
 		return formatField(escapeFormula(label))
 	})
-	if err != nil {
-		return err
-	}
-	stream, buffer := textstream.Open(writer)
+}
+
+// appendCSVRows takes the fields of formatLabels.
+func appendCSVRows(buffer []byte, stream *textstream.Stream, s *sheet, fields [][]string, rowEnd string) []byte {
 	for rowIndex := 0; rowIndex < s.rowCount && !stream.HasFailed(); rowIndex++ {
 		buffer = stream.FlushIfFull(buffer)
 		for index := range s.columns {
@@ -126,7 +142,7 @@ func writeCSVRows(writer io.Writer, s *sheet, rowEnd string) error {
 		}
 		buffer = append(buffer[:len(buffer)-1], rowEnd...)
 	}
-	return stream.Close(buffer)
+	return buffer
 }
 
 // escapeFormula prefixes an apostrophe to text that a spreadsheet would evaluate. It also prefixes text that

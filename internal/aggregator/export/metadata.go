@@ -19,12 +19,10 @@ type metadataEntry struct {
 	isNumber           bool
 }
 
-// listMetadata flattens everything but the rows. The first entry is the status.
-func listMetadata(query *model.Query, result *model.Result) (entries []metadataEntry) {
-	addText := func(record, key, value string) { entries = append(entries, metadataEntry{record, key, value, false}) }
-	addNumber := func(record, key string, value int64) {
-		entries = append(entries, metadataEntry{record, key, formatMeasure(value), true})
-	}
+// visitMetadata calls visit with everything but the rows. The first entry is the status.
+func visitMetadata(query *model.Query, result *model.Result, visit func(metadataEntry)) {
+	addText := func(record, key, value string) { visit(metadataEntry{record, key, value, false}) }
+	addNumber := func(record, key string, value int64) { visit(metadataEntry{record, key, formatMeasure(value), true}) }
 	coverage := &result.Coverage
 	addText("status", "", result.Status)
 	addText("is_exact", "", strconv.FormatBool(result.IsExact))
@@ -73,22 +71,18 @@ func listMetadata(query *model.Query, result *model.Result) (entries []metadataE
 	for code, version := range result.IterateVersions() {
 		addNumber("version", result.Directory.GetStoreIDs()[code], int64(version))
 	}
-	return entries
 }
 
-// splitLongEntries continues a value that may not fit in a cell, such as a query with many stores, in further entries.
-func splitLongEntries(entries []metadataEntry) (split []metadataEntry) {
+// visitParts continues a value that may not fit in a cell, such as a query with many stores, in further entries.
+func (e metadataEntry) visitParts(visit func(metadataEntry)) {
 	const maxRuneCount = excelize.TotalCellChars / 2 // The limit counts UTF-16 code units.
-	for _, entry := range entries {
-		if len(entry.value) <= excelize.TotalCellChars {
-			split = append(split, entry)
-			continue
-		}
-		for part := range slices.Chunk([]rune(entry.value), maxRuneCount) {
-			split = append(split, metadataEntry{record: entry.record, key: entry.key, value: string(part)})
-		}
+	if len(e.value) <= excelize.TotalCellChars {
+		visit(e)
+		return
 	}
-	return split
+	for part := range slices.Chunk([]rune(e.value), maxRuneCount) {
+		visit(metadataEntry{record: e.record, key: e.key, value: string(part)})
+	}
 }
 
 // formatQuery returns the query as JSON, without MinVersions, which the result's own versions supersede.

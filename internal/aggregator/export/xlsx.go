@@ -129,14 +129,17 @@ func convertTextToCell(text string, isInteger bool) any {
 }
 
 func buildMetadataWorksheet(s *sheet) *worksheet {
-	entries := listMetadata(s.query, s.result)
-	if s.control != nil {
-		for _, entry := range listMetadata(s.control.query, s.control.result) {
-			entry.record = "control_" + entry.record
-			entries = append(entries, entry)
-		}
+	var entries []metadataEntry
+	addEntries := func(of *sheet, prefix string) {
+		visitMetadata(of.query, of.result, func(entry metadataEntry) {
+			entry.record = prefix + entry.record
+			entry.visitParts(func(part metadataEntry) { entries = append(entries, part) })
+		})
 	}
-	entries = splitLongEntries(entries)
+	addEntries(s, "")
+	if s.control != nil {
+		addEntries(s.control, "control_")
+	}
 	return &worksheet{
 		name: "Metadata", headers: [][]string{metadataColumns}, rowCount: len(entries),
 		columns: []columnFormat{{width: 28}, {width: 36}, {width: maxColumnWidth}},

@@ -40,6 +40,7 @@ var (
 	benchmarkSlowPage   = flag.Duration("slow-page", time.Hour, "CPU time from which BenchmarkPage prints a page")
 	benchmarkPageText   = flag.String("page-text", "", "limits BenchmarkPage to the pages whose description has this text")
 	benchmarkRestarts   = flag.Int("unverified-weeks", 0, "number of weeks in which every store has an unverified day")
+	benchmarkHasWeeks   = flag.Bool("weekly-cells", false, "gives each past week of the history a synthetic breakdown")
 	benchmarkShardSize  = flag.Int("stores-per-shard", 0, "if not 0, gives a small chain the shards of a larger one")
 	benchmarkCohorts    = flag.Bool("only-cohorts", false, "removes the queries by store or of store lists from each page")
 	benchmarkChainMix   = flag.String("chain-mix", workload.ExploreMix, "mix whose attributes and groups the chain has")
@@ -79,7 +80,16 @@ func loadBenchmarkChain(b *testing.B) benchmarkChain {
 		return summary
 	}
 	if _, err := os.Stat(source); err != nil {
-		_, err = storage.BulkLoad(source, catalog, model.GetFirstDay(), benchmarkToday, model.AppendHistory, buildSummary)
+		appendDay := func(cells []cell.Cell, store chain.StoreCode, day cell.Day) []cell.Cell {
+			start := len(cells)
+			cells = model.AppendHistory(cells, store, day)
+			if *benchmarkHasWeeks && len(cells) > start && catalog.GetWeekStart(day) == day && day < benchmarkToday-7 {
+				cells = appendWeeklyCells(cells, model, store, day)
+				slices.SortFunc(cells[start:], cell.Compare)
+			}
+			return cells
+		}
+		_, err = storage.BulkLoad(source, catalog, model.GetFirstDay(), benchmarkToday, appendDay, buildSummary)
 		requireSuccess(err)
 	}
 	requireSuccess(storage.LinkImage(source, directory, nil))
@@ -90,6 +100,23 @@ func loadBenchmarkChain(b *testing.B) benchmarkChain {
 	}
 	c.publishHours(0, 1, 6)
 	return c
+}
+
+// appendWeeklyCells moves sales to a third of the categories from their rests of department.
+func appendWeeklyCells(cells []cell.Cell, model *workload.Model, store chain.StoreCode, day cell.Day) []cell.Cell {
+	movedCents := map[cell.Product]int64{}
+	for _, category := range model.Categories {
+		if seed := int64(store) + int64(day) + int64(category); seed%3 == 0 {
+			key := cell.Key{Day: day, Slot: cell.NoSlot, View: cell.ViewWeeklyIn, Product: category}
+			cells = append(cells, cell.Cell{Key: key, Values: cell.Values{2000 + seed%977, 0, 12, 10}})
+			movedCents[model.Catalog.Departments[model.Catalog.Products[category].Department].Rest] += 2000 + seed%977
+		}
+	}
+	for rest, cents := range movedCents {
+		key := cell.Key{Day: day, Slot: cell.NoSlot, View: cell.ViewWeeklyOut, Product: rest}
+		cells = append(cells, cell.Cell{Key: key, Values: cell.Values{-cents, 0, 0, 10}})
+	}
+	return cells
 }
 
 // publishHours publishes the next hours, with their late returns, of every stride-th store from first on.

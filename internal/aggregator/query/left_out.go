@@ -12,16 +12,14 @@ import (
 // findLeftOutStores sets the stores that the comparisons leave out, in the first job of each scope. It follows the
 // interactive scans, which have then computed most pairs in parallel.
 func (x *execution) findLeftOutStores(result *shardResult, jobInputs [][]scan.ShardInput) error {
-	statuses := x.revision.indexStatuses(result.statuses)
 	for jobIndex, j := range x.jobs {
 		leftOut := &result.sums[jobIndex].leftOut
 		if len(j.plan.Ranges) == 1 || x.findSameScope(jobIndex) >= 0 {
 			continue
 		}
 		dueBefore := j.plan.FindFirstDayNotDue()
-		for _, input := range jobInputs[jobIndex] {
-			released := statuses[input.Stores.Code].ReleasedThrough
-			if err := j.plan.AddLeftOutStores(leftOut, &input, released, dueBefore); err != nil {
+		for index := range jobInputs[jobIndex] {
+			if err := j.plan.AddLeftOutStores(leftOut, &jobInputs[jobIndex][index], dueBefore); err != nil {
 				return err
 			}
 		}

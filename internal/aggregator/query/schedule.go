@@ -189,7 +189,7 @@ func (x *execution) listShardInputs(
 		if stores := p.Selection.FindShard(status.shard); stores != nil {
 			inputs = append(inputs, scan.ShardInput{
 				Snapshot: status.snapshot, Comparisons: &comparisons[index], View: views[index],
-				Stores: x.revision.RemoveStores(stores, snapshots.unavailable),
+				Stores: x.revision.RemoveStores(stores, snapshots.unavailable), ReleasedThrough: status.ReleasedThrough,
 			})
 		}
 	}
@@ -288,7 +288,7 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue, mayContinue 
 
 // newScanner returns a scanner of group, and makes its tables those of its jobs in sums.
 func (x *execution) newScanner(ctx context.Context, group *scan.Group, sums []jobSums) *scan.Scanner {
-	var memories []*scan.MemoryReservation
+	memories := make([]*scan.MemoryReservation, 0, MaxBatchSize)
 	for _, jobIndex := range group.Indexes {
 		memories = append(memories, x.jobs[jobIndex].memory)
 	}

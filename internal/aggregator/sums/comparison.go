@@ -124,12 +124,13 @@ func (c *Comparison) getUnfinished(day cell.Day) []slotStores {
 }
 
 // FindLeftOutStores returns those of stores with sales in a pair of days that is wholly Missing, and those with
-// sales in one that is Unpaired. isDue must be false from a store's first day that has not begun, which is not missing.
-// It is true for every store before dueBefore.
+// sales in one that is Unpaired, in buffer if it has room. isDue must be false from a store's first day that has not
+// begun, which is not missing. It is true for every store before dueBefore.
 func (c *Comparison) FindLeftOutStores(
-	days cell.DayRange, stores Bitmap, dueBefore cell.Day, isDue func(store int, day cell.Day) bool,
+	buffer Bitmap, days cell.DayRange, stores Bitmap, dueBefore cell.Day, isDue func(store int, day cell.Day) bool,
 ) (missing, unpaired Bitmap) {
-	missing, unpaired = make(Bitmap, c.wordCount), make(Bitmap, c.wordCount)
+	buffer = append(buffer[:0], make(Bitmap, 2*c.wordCount)...)
+	missing, unpaired = buffer[:c.wordCount], buffer[c.wordCount:]
 	for _, days := range c.splitDays(days) {
 		unknown := c.getFrom(days.First, omittedStores)
 		known, paired := c.getFrom(days.First, KnownHours), c.getFrom(days.First, PairedHours)
@@ -142,7 +143,7 @@ func (c *Comparison) FindLeftOutStores(
 				}
 				for members := unknown[index] & undecided &^ missing[word]; members != 0; members &= members - 1 {
 					if store := 64*word + bits.TrailingZeros64(members); isDue(store, day) {
-						missing.Add(store)
+						missing[word] |= members & -members
 					}
 				}
 				undecided &^= unknown[index]

@@ -95,6 +95,17 @@ func (v *Vector) IsRangeZero(first, count int) bool {
 	return true
 }
 
+// AppendOccupiedLanes appends those of lanes, which have width indexes each, in which any measure is not zero.
+func (v *Vector) AppendOccupiedLanes(occupied []int, lanes Bitmap, width int) []int {
+	first := v.Sums[v.measures[0]]
+	for lane := range lanes.IterateStores {
+		if width > 0 && first[lane*width] != 0 || !v.IsRangeZero(lane*width, width) {
+			occupied = append(occupied, lane)
+		}
+	}
+	return occupied
+}
+
 func (v *Vector) addValues(index int, values *block.Values, sign int64) {
 	for _, measure := range v.measures {
 		v.Sums[measure][index] += sign * values[measure]

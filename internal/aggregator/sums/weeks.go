@@ -88,13 +88,15 @@ func (s *Snapshot) MayHaveWeek(firstDay cell.Day) bool {
 	return b == nil || b.Weeks[firstDay-p.first].Table.IsStored || p.days[firstDay-p.first].live != nil
 }
 
-// AddWeek adds to output the weekly breakdowns of stores that start on firstDay. They go only to the columns of single
-// products, so columns must not stand for a product by its department. axis is ByStore, or NoAxis for the given lane.
-// It fails as Add does.
-func (r *Reader) AddWeek(
-	output *Vector, firstDay cell.Day, stores Bitmap, columns *ColumnList, axis Axis, lane int,
-) error {
+// AddWeek adds to output the weekly breakdowns of those of stores whose week is of source.Kind. source.Days is one
+// week. They go only to the columns of single products, so columns must not stand for a product by its department. axis
+// is ByStore, or NoAxis for the given lane. It fails as Add does.
+func (r *Reader) AddWeek(output *Vector, source Source, stores Bitmap, columns *ColumnList, axis Axis, lane int) error {
 	r.startRead(output, stores, columns, axis)
+	if source.Kind != Everything {
+		source.Comparison.keepLeftOutWeeks(r.stores, source.Days, source.Kind)
+	}
+	firstDay := source.Days.First - source.getShift()
 	index, found := r.findPeriod(firstDay)
 	if !found || r.stores.isEmpty() {
 		return nil
@@ -110,7 +112,7 @@ func (r *Reader) AddWeek(
 		changed.setIntersection(r.stores, live.stores)
 	}
 	if week.Table.IsStored {
-		r.finishRead(func() { r.queueWeek(week, r.stores.setDifference(r.stores, changed), lane) })
+		r.finishRead(func() { r.queueWeek(week, r.stores.setDifference(r.stores, changed), lane, source.Sign) })
 	}
 	for store := range changed.IterateStores {
 		if r.err != nil {
@@ -118,37 +120,42 @@ func (r *Reader) AddWeek(
 		}
 		r.err = r.weekReader.visitWeek(r.Cells, r.Schema.Columns, store, firstDay, func(product int, values *block.Values) {
 			if index := columns.GetIndex(r.Schema.Columns.getProduct(product).Own); index >= 0 {
-				output.addValues(r.getFirstIndex(lane, store)+index, values, 1)
+				output.addValues(r.getFirstIndex(lane, store)+index, values, source.Sign)
 			}
 		})
 	}
 	return r.err
 }
 
-func (r *Reader) queueWeek(week *weekTable, stores Bitmap, lane int) {
+func (r *Reader) queueWeek(week *weekTable, stores Bitmap, lane int, sign int64) {
 	b, c := r.base, r.newCover()
 	r.coverStores(&c, r.period.classes, stores, week.Stores)
 	for sets := c.sets; sets != 0; sets &= sets - 1 {
 		firstPage := b.getSetPage(week.Table, bits.TrailingZeros8(sets))
-		r.queueRow(b.getMainPages(), firstPage, r.getPlan(b.Columns), lane*r.columns.Width, 1)
+		r.queueRow(b.getMainPages(), firstPage, r.getPlan(b.Columns), lane*r.columns.Width, sign)
 	}
-	r.queueStoreRows([]signedTable{{week.Table, 1, r.period, b}}, &c, lane)
+	r.queueStoreRows([]signedTable{{week.Table, sign, r.period, b}}, &c, lane)
 }
 
-// SelectWholeWeek returns those of stores of which a side of c leaves out no cell with sales during week, which is in
-// c.Days. leftOut is Missing for a side of the total comparison, and Unpaired for one that is like for like.
-func (c *Comparison) SelectWholeWeek(stores Bitmap, week cell.DayRange, leftOut Kind) Bitmap {
-	whole := make(Bitmap, c.wordCount)
-	copy(whole, stores)
-	for day := week.First; day <= week.Last; day++ {
-		known, unpaired := c.getStores(day, wholeStores), c.getStores(day, unpairedStores)
-		for word := range whole {
-			hasSales := c.getStores(day, KnownHours)[word] | c.getStores(day, omittedStores)[word]
-			whole[word] &= known[word] | ^hasSales
-			if leftOut == Unpaired {
-				whole[word] &^= unpaired[word] & hasSales
-			}
+// keepLeftOutWeeks removes the stores whose week, which is in c.Days, is not of kind. It is Missing if any of its cells
+// with sales is, and otherwise Unpaired if any is.
+func (c *Comparison) keepLeftOutWeeks(stores Bitmap, week cell.DayRange, kind Kind) {
+	var days [cell.DaysPerWeek]struct{ whole, unpaired, known, omitted Bitmap }
+	for index := range days {
+		day, bitmaps := week.First+cell.Day(index), &days[index]
+		bitmaps.whole, bitmaps.unpaired = c.getStores(day, wholeStores), c.getStores(day, unpairedStores)
+		bitmaps.known, bitmaps.omitted = c.getStores(day, KnownHours), c.getStores(day, omittedStores)
+	}
+	for word := range stores {
+		var missing, unpaired uint64
+		for index := range days {
+			hasSales := days[index].known[word] | days[index].omitted[word]
+			missing, unpaired = missing|hasSales&^days[index].whole[word], unpaired|hasSales&days[index].unpaired[word]
+		}
+		if kind == Missing {
+			stores[word] &= missing
+		} else {
+			stores[word] &= unpaired &^ missing
 		}
 	}
-	return whole
 }

@@ -40,7 +40,7 @@ func (f *fixture) checkWeek(movedCents []int64) {
 		for _, axis := range []Axis{NoAxis, ByStore} {
 			var output Vector
 			output.Reset(block.AllMeasures, len(movedCents)*columns.Width)
-			f.requireSuccess(reader.AddWeek(&output, weekStart, stores, columns, axis, 1))
+			f.requireSuccess(reader.AddWeek(&output, Source{Days: cell.GetWeek(weekStart), Sign: 1}, stores, columns, axis, 1))
 			for store := range stores.IterateStores {
 				cents, count := movedCents[store], min(movedCents[store], 1)*10
 				lane := map[Axis]int{NoAxis: 1, ByStore: store}[axis]

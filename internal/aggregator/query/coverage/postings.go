@@ -74,9 +74,9 @@ func hasSameMarks(a, b *wire.Summary) bool {
 		bytes.Equal(x.GetCrossedDayEnds(), y.GetCrossedDayEnds())
 }
 
-// findStores returns those of selected that are in the set of one of days.
-func (x *storesByDay) findStores(selected sums.Bitmap, days cell.DayRange) sums.Bitmap {
-	stores := make(sums.Bitmap, min(len(selected), x.wordCount))
+// findStores returns those of selected that are in the set of one of days, in buffer if it has room.
+func (x *storesByDay) findStores(buffer, selected sums.Bitmap, days cell.DayRange) sums.Bitmap {
+	stores := append(buffer[:0], make(sums.Bitmap, min(len(selected), x.wordCount))...)
 	for day := max(days.First, x.days.First); day <= min(days.Last, x.days.Last); day++ {
 		for index, word := range x.words[int(day-x.days.First)*x.wordCount:][:len(stores)] {
 			stores[index] |= word & selected[index]
@@ -95,15 +95,16 @@ func (p *LatePostings) Merge(other LatePostings) {
 func (p *LatePostings) AddShard(
 	scope *layout.Scope, stores *layout.ShardSelection, status *Status, cells *storage.ShardSnapshot,
 ) error {
-	index, marked := status.getPostingIndex(), make(sums.Bitmap, len(stores.All))
+	var buffers [3][16]uint64 // That is enough for most shards.
+	index, marked := status.getPostingIndex(), append(buffers[0][:0], make(sums.Bitmap, len(stores.All))...)
 	for _, days := range scope.Ranges {
-		inRange := index.marks.findStores(stores.All, days)
+		inRange := index.marks.findStores(buffers[1][:], stores.All, days)
 		for wordIndex, word := range inRange {
 			marked[wordIndex] |= word
 		}
 		for _, end := range [...]cell.Day{days.First - 1, days.Last} {
 			p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || slices.ContainsFunc(
-				index.crossedDayEnds.findStores(inRange, cell.DayRange{First: end, Last: end}),
+				index.crossedDayEnds.findStores(buffers[2][:], inRange, cell.DayRange{First: end, Last: end}),
 				func(word uint64) bool { return word != 0 })
 		}
 		if err := p.addSpanCells(stores, cells, days, scope.RefundsByReturnDate); err != nil {

@@ -23,7 +23,7 @@ func TestPostingIndexFindsTheStoresThatMarkARange(t *testing.T) {
 	for first := -2; first < storeCount+2; first++ {
 		for last := first; last < storeCount+2; last++ {
 			days := cell.DayRange{First: cell.Day(firstDay + first), Last: cell.Day(firstDay + last)}
-			found := index.findStores(selected, days)
+			found := index.findStores(nil, selected, days)
 			for store := range summaries {
 				expected := selected.Contains(store) && first <= store && store <= last
 				if found.Contains(store) != expected {

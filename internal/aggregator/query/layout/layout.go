@@ -175,6 +175,7 @@ func (l *Layout) addStores() {
 		shard.ClosedAt = append(shard.ClosedAt, entry.ClosedAt)
 		shard.Stores = append(shard.Stores, store.Code)
 		shard.StoreSet.Add(store.Code)
+		shard.chainWordCount = (len(stores) + 63) / 64
 		l.StoreLayouts[code], storeIDs[code], storeShards[code] = entry, store.ID, store.Shard
 	}
 	l.Directory = model.NewDirectory(storeIDs, storeShards)

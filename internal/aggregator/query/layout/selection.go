@@ -22,6 +22,8 @@ type Selection struct {
 	Mask       storeset.Mask
 	StoreCount int
 	Shards     []*ShardSelection // Ascending by code.
+	// DividesShards is set if a shard has stores of several classes.
+	DividesShards bool
 	// GroupStores holds one store of each group.
 	GroupStores []chain.StoreCode
 	// GroupRanks holds the rank of each of them in Layout.Stores.
@@ -200,6 +202,7 @@ func (l *Layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *S
 	result.Shards = slices.DeleteFunc(shards, func(shard *ShardSelection) bool { return shard == nil })
 	for _, shard := range result.Shards {
 		shard.indexMembers()
+		result.DividesShards = result.DividesShards || len(shard.Classes) > 1
 	}
 	return result
 }

@@ -16,7 +16,9 @@ type Shard struct {
 	ClosedAt []int64
 	StoreSet model.StoreSet
 	Stores   []chain.StoreCode
-	Schema   *sums.Schema
+	// chainWordCount is the length of a set with every store of the chain.
+	chainWordCount int
+	Schema         *sums.Schema
 }
 
 // AddCodes adds the stores with storeIndexes to target. A shard's codes are scattered, so that costs a step for each of
@@ -24,7 +26,7 @@ type Shard struct {
 func (s *Shard) AddCodes(target *model.StoreSet, storeIndexes sums.Bitmap) {
 	const maxAbsentCount = 96
 	if cap(*target) < len(s.StoreSet) && storeIndexes.Count() > 0 {
-		*target = slices.Grow(*target, len(s.StoreSet)+1-len(*target))
+		*target = slices.Grow(*target, max(len(s.StoreSet), s.chainWordCount)-len(*target))
 	}
 	if count := storeIndexes.Count(); count < max(len(s.StoreSet)/2+1, len(s.Stores)-maxAbsentCount) {
 		for wordIndex, word := range slices.Backward(storeIndexes) {

@@ -53,6 +53,8 @@ type candidateFinder struct {
 	best  smallestKeys
 	// stores has each store whose key was not over the cutoff when it was visited.
 	stores []rankedStore
+	// part holds the candidates that are being scanned.
+	part [1]scanPartition
 }
 
 var candidateFinderPool = sync.Pool{New: func() any { return new(candidateFinder) }}

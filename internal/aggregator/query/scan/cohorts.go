@@ -25,7 +25,8 @@ func findCohorts(parts []scanPartition) sums.CohortSet {
 
 // listNewParts returns the stores of parts that are newer than cohorts.
 func listNewParts(cohorts sums.CohortSet, parts []scanPartition) (newParts []scanPartition) {
-	for _, part := range parts {
+	for index := 0; index < len(parts) && !cohorts.IsEmpty(); index++ {
+		part := parts[index]
 		part.Stores = cohorts.FindNewStores(part.input.Snapshot, part.Stores)
 		if part.Stores != nil {
 			newParts = append(newParts, part)
@@ -79,6 +80,13 @@ func (g *Group) appendClassTask(tasks []Task, whole Task, maxTaskCost time.Durat
 	if cohorts.HasAllSums(whole.days, g.counted.offsets, g.columns, whole.axis) {
 		stepCount, laneCount := g.plans[0].countSteps(whole.axis, whole.days, &whole.parts[0])
 		whole.Cost = time.Duration(stepCount) * (cohortTaskCost + time.Duration(laneCount*g.columns.Width)*accumulateCost)
+		weekCount := g.countWeeks(whole.days, &whole.parts[0])
+		for index := 0; index < len(whole.parts) && weekCount > 0; index++ {
+			whole.Cost += time.Duration(weekCount) * g.estimateWeek(whole.axis, &whole.parts[index])
+		}
+		if weekCount > 0 && whole.Cost > maxTaskCost { // Smaller sets of stores would be no cohorts.
+			return appendByDays(tasks, whole, int(whole.Cost/maxTaskCost+1))
+		}
 	} else if !cohorts.IsEmpty() {
 		for index := range whole.parts {
 			whole.Cost += g.estimatePart(whole.axis, whole.days, &whole.parts[index])

@@ -24,8 +24,8 @@ type Group struct {
 	sides, boundedSides uint16
 	// counted is the plan that counts the most pairs. The pairOffsets and pair counts of the others are prefixes of its.
 	counted *Plan
-	// hasWeeks is set if a plan uses the weekly breakdowns.
-	hasWeeks bool
+	// usesWeeks is set if a plan uses the weekly breakdowns.
+	usesWeeks bool
 }
 
 // columnPlan says which columns a group reads, and where they go. Groups with the same products and measures share it.
@@ -40,7 +40,7 @@ func GroupPlans(plans []*Plan) (groups []*Group) {
 		if p == nil {
 			continue
 		}
-		position := slices.IndexFunc(groups, func(g *Group) bool { return g.plans[0].readsSameRows(p) })
+		position := slices.IndexFunc(groups, func(g *Group) bool { return g.canAddPlan(p) })
 		if position < 0 {
 			position, groups = len(groups), append(groups, &Group{counted: p})
 		}
@@ -53,11 +53,15 @@ func GroupPlans(plans []*Plan) (groups []*Group) {
 	return groups
 }
 
+func (g *Group) canAddPlan(p *Plan) bool {
+	return g.plans[0].readsSameRows(p) &&
+		!slices.ContainsFunc(g.plans, func(other *Plan) bool { return !p.canShareVector(other) })
+}
+
 // hasOneRecordPerShard reports whether all that the plan reads from a shard goes to the same record.
 func (p *Plan) hasOneRecordPerShard() bool {
-	hasClasses := func(shard *layout.ShardSelection) bool { return len(shard.Classes) > 1 }
 	return !p.isHourly && p.dimensions&layout.DailyDimensions == 0 && len(p.periodStarts) == 1 &&
-		!slices.ContainsFunc(p.Selection.Shards, hasClasses)
+		!p.Selection.DividesShards
 }
 
 func (p *Plan) readsSameRows(other *Plan) bool {
@@ -74,7 +78,7 @@ func (g *Group) planReads() {
 		key = append(binary.AppendUvarint(key, uint64(len(p.productKey))), p.productKey...)
 		key = append(key, byte(p.inputMeasures))
 		g.measures |= p.inputMeasures
-		g.hasWeeks = g.hasWeeks || p.usesWeeks
+		g.usesWeeks = g.usesWeeks || p.usesWeeks
 		for s := range sideCount {
 			if p.needsSide(s) {
 				g.sides |= 1 << s

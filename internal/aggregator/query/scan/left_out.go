@@ -7,15 +7,13 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// AddLeftOutStores adds to leftOut the stores of input of which each comparison leaves out sales. released holds, by
-// store index, the Unix time up to which each has released. dueBefore is the result of FindFirstDayNotDue.
-func (p *Plan) AddLeftOutStores(
-	leftOut *[2]model.LeftOutStores, input *ShardInput, released []int64, dueBefore cell.Day,
-) error {
+// AddLeftOutStores adds to leftOut the stores of input of which each comparison leaves out sales. dueBefore is the
+// result of FindFirstDayNotDue.
+func (p *Plan) AddLeftOutStores(leftOut *[2]model.LeftOutStores, input *ShardInput, dueBefore cell.Day) error {
 	shard := &p.layout.Shards[input.Stores.Code]
 	// A day counts once its first hour is released or overdue.
 	isDue := func(store int, day cell.Day) bool {
-		lastHour := max(released[store], p.Spec.OverdueThrough) - cell.SecondsPerHour
+		lastHour := max(input.ReleasedThrough[store], p.Spec.OverdueThrough) - cell.SecondsPerHour
 		return day <= p.layout.StoreLayouts[shard.Stores[store]].GetDay(lastHour)
 	}
 	days := p.findDays([]ShardInput{*input})
@@ -24,7 +22,8 @@ func (p *Plan) AddLeftOutStores(
 		if err != nil {
 			return err
 		}
-		missing, unpaired := comparison.FindLeftOutStores(days, input.Stores.All, dueBefore, isDue)
+		var words [32]uint64 // That is enough for most shards.
+		missing, unpaired := comparison.FindLeftOutStores(words[:], days, input.Stores.All, dueBefore, isDue)
 		shard.AddCodes(&leftOut[index].Uncompared, missing)
 		shard.AddCodes(&leftOut[index].NotLikeForLike, unpaired)
 	}

@@ -101,8 +101,10 @@ func (t *Table) subtractRecordsFromTotals() {
 	for column := range t.plan.columnCount {
 		values, width := t.getColumn(column)
 		pruned := values[prunedRecord*width:][:width]
-		for index, value := range values[t.getFirstRecord()*width:] {
-			pruned[index%width] -= value
+		for start := t.getFirstRecord() * width; start < len(values); start += width {
+			for group, value := range values[start:][:width] {
+				pruned[group] -= value
+			}
 		}
 	}
 }

@@ -94,7 +94,11 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 	if storeCount > 2*int(g.plans[0].Spec.Top.GetLimit()) && days.First <= days.Last {
 		t.ranking = g.planRanking()
 	}
-	for index := 0; index < len(inputs) && t.ranking != nil; index++ {
+	if t.ranking == nil {
+		return t
+	}
+	t.parts = make([]scanPartition, 0, len(inputs))
+	for index := range inputs {
 		stores := inputs[index].Stores
 		next := scanPartition{&inputs[index], layout.ClassStores{Stores: stores.All, SingleCount: len(stores.Members)}}
 		t.parts = append(t.parts, next)
@@ -123,7 +127,12 @@ func (s *Scanner) runRankedTask(t *Task) error {
 		return err
 	}
 	s.writers[0].table.subtractRecordsFromTotals()
-	return s.RunTask(&Task{axis: sums.NoAxis, days: t.days, parts: t.parts, isPruned: true})
+	for _, parts := range splitByView(t.parts) {
+		if err := s.scanParts(parts, Target{Axis: sums.NoAxis, Days: t.days, isPruned: true}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // scanCandidates reads all sums of the candidates that have not been read.
@@ -133,10 +142,11 @@ func (s *Scanner) scanCandidates(t *Task, f *candidateFinder) (err error) {
 	})
 	for position := 0; position < len(t.parts) && err == nil; position++ {
 		if stores := f.parts[position].candidates; len(stores) > 0 {
-			parts := []scanPartition{{t.parts[position].input, layout.ClassStores{Stores: stores, SingleCount: stores.Count()}}}
-			err = s.RunTask(&Task{axis: sums.ByStore, days: t.days, parts: parts})
+			f.part[0] = scanPartition{t.parts[position].input, layout.ClassStores{Stores: stores}}
+			err = s.scanParts(f.part[:], Target{Axis: sums.ByStore, Days: t.days})
 		}
 	}
+	f.part[0] = scanPartition{}
 	return err
 }
 

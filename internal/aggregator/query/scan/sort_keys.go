@@ -6,7 +6,6 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/sums"
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/measures"
 )
 
@@ -16,8 +15,8 @@ const nullKey = math.MaxUint64
 // readKeys sets output from one part of t. It takes each store with sales as certain.
 func (s *Scanner) readKeys(t *Task, position int, output *rankedPart) error {
 	r, storeCount := t.ranking, t.parts[position].input.Stores.StoreCount
-	s.step = Task{axis: sums.ByStore, days: t.days, parts: t.parts[position:][:1]}
-	s.taskDays, s.cohorts = t.days, sums.CohortSet{}
+	s.shards.selectParts(t.parts[position:][:1], t.days, sums.ByStore)
+	s.source, s.lanes = &s.shards, lanes{axis: sums.ByStore, days: t.days, read: s.lanes.read}
 	*output = rankedPart{
 		stores: t.parts[position].Stores, candidates: output.candidates, scanned: output.scanned[:0],
 		keys:      slices.Grow(output.keys[:0], storeCount)[:storeCount],
@@ -25,8 +24,7 @@ func (s *Scanner) readKeys(t *Task, position int, output *rankedPart) error {
 	}
 	s.spare.Reset(0b1111, storeCount)
 	values, bases := s.spare.Sums[2], s.spare.Sums[3]
-	currentSide, previousSide := r.getSides()
-	current, previous := currentSide.statistic, previousSide.statistic
+	current, previous := r.getSides()
 	err := s.readSide(r, current, values, output.isCertain)
 	if previous != current && err == nil {
 		err = s.readSide(r, previous, bases, output.isCertain)
@@ -44,14 +42,18 @@ func (s *Scanner) readKeys(t *Task, position int, output *rankedPart) error {
 		return err
 	}
 	// A row without a value can have any bound, unless none of its hours is compared.
-	count := [...]cell.Measure{statisticCurrent: sums.PairedHours, statisticPreviousTotal: sums.KnownHours}[current]
-	if current != statisticValue {
+	count := sums.KnownHours
+	if current.statistic == statisticCurrent {
+		count = sums.PairedHours
+	}
+	if current.statistic != statisticValue {
 		s.vector.Reset(1<<count, storeCount)
-		source := sums.Source{Kind: sums.CountedPairs, Days: t.days, Sign: 1}
-		err = s.readParts(source, r.comparison, s.counted.layout.Columns.GetCountColumns())
+		read := s.newRead(s.counted.layout.Columns.GetCountColumns())
+		read.Kind, read.Offset = sums.CountedPairs, s.counted.offsets[r.comparison]
+		err = s.source.AddSums(s.vector, read)
 	}
 	for store, key := range output.keys {
-		if key == nullKey && (current == statisticValue || s.vector.Sums[count][store] != 0) {
+		if key == nullKey && (current.statistic == statisticValue || s.vector.Sums[count][store] != 0) {
 			output.keys[store], output.isCertain[store] = 0, false
 		}
 	}
@@ -60,23 +62,16 @@ func (s *Scanner) readKeys(t *Task, position int, output *rankedPart) error {
 
 // readSide sets values to the results of evaluator.evaluateSide for the step's stores, as if each had cells. It sets
 // hasRow for those that have.
-func (s *Scanner) readSide(r *ranking, stat statistic, values []int64, hasRow []bool) (err error) {
-	definition, columns := weeklySide{statistic: statisticValue}, r.keyPlan.columns
-	for _, compared := range comparedWeeklySides {
-		if compared.statistic == stat {
-			definition = compared
-		}
+func (s *Scanner) readSide(r *ranking, of side, values []int64, hasRow []bool) (err error) {
+	read, lastKind := s.newRead(r.keyPlan.columns), of.getLastLeftOutKind()
+	if of.statistic != statisticValue {
+		read.Offset, read.IsEarlier = s.counted.offsets[of.comparison], of.isEarlier()
 	}
-	s.vector.Reset(r.measures, len(values)*columns.Width)
-	if s.hasWeeks && (stat == statisticValue || s.counted.offsets[r.comparison]%cell.DaysPerWeek == 0) {
-		err = s.readWeeks(definition, r.comparison, columns)
-	}
+	s.vector.Reset(r.measures, len(values)*read.Columns.Width)
 	var sales, operands []int64
-	source := sums.Source{Days: s.step.days, IsEarlier: definition.isEarlier, Sign: 1}
-	for ; source.Kind <= definition.leftOut && err == nil; source.Kind, source.Sign = source.Kind+1, -1 {
-		err = s.readParts(source, r.comparison, columns)
-		if isSideAll := source.Kind == sums.Everything && !source.IsEarlier && !s.hasWeeks; isSideAll ||
-			source.Kind == definition.leftOut {
+	for ; read.Kind <= lastKind && err == nil; read.Kind, read.Sign = read.Kind+1, -1 {
+		err = s.addCells(read)
+		if isSideAll := !read.isCompared(); isSideAll || read.Kind == lastKind {
 			sales, operands = s.sumInputs(r, 0), s.sumInputs(r, 1)
 			for store := range hasRow {
 				if sales[store]|operands[store] != 0 {
@@ -89,6 +84,17 @@ func (s *Scanner) readSide(r *ranking, stat statistic, values []int64, hasRow []
 		s.plans[0].computeKeyValues(r, values, sales, operands)
 	}
 	return err
+}
+
+// getLastLeftOutKind returns the last kind of cells that s subtracts from sums.Everything, or else that.
+func (s side) getLastLeftOutKind() sums.Kind {
+	switch s.statistic {
+	case statisticValue:
+		return sums.Everything
+	case statisticCurrent, statisticPrevious:
+		return sums.Unpaired
+	}
+	return sums.Missing
 }
 
 // sumInputs returns the accumulator of an element of r.inputs, by store index.

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"github.com/storesum/storesum/internal/arena"
 	"slices"
 	"sync"
 )
@@ -10,8 +11,8 @@ const (
 	initialValueCount = 1 << 14
 	// maxDoubledValueCount is the size from which a table grows by a quarter, so that little of its limit is unused.
 	maxDoubledValueCount = 1 << 21
-	// maxPooledBytes keeps large tables out of tablePool, where they would outlive their reservation.
-	maxPooledBytes = 4 << 20
+	// maxPooledBytes keeps the large buffers that have no arena.Pool from outliving their reservation.
+	maxPooledBytes = 1 << 20
 	// maxSearchedKeys is the number of time buckets up to which a search is faster than a map.
 	maxSearchedKeys = 8
 	bucketBytes     = 128
@@ -30,11 +31,13 @@ type Table struct {
 	keys         []timeKey
 	bucketsByKey map[timeKey]uint32
 	records      []recordKey
-	// recordIndexes holds 1 + the index of a record, or 0, by bucket and store group. Its spare capacity is zero.
+	// recordIndexes holds 1 + the index of a record, or 0, by bucket and store group. The rest of its array is zero.
 	recordIndexes []uint32
+	indexArray    *arena.Array[uint32]
 	// values holds the columns in order, each with room for capacity records. It is zero after the last record.
-	values   []int64
-	capacity int
+	values     []int64
+	valueArray *arena.Array[int64]
+	capacity   int
 	// totals holds the results of getUnallocated, getUndated, and getStoreBaskets for each side.
 	totals []int64
 
@@ -47,7 +50,12 @@ type recordKey struct{ bucket, storeGroup uint32 }
 // has no key.
 const prunedRecord = 0
 
-var tablePool = sync.Pool{New: func() any { return &Table{bucketsByKey: map[timeKey]uint32{}} }}
+var (
+	tablePool = sync.Pool{New: func() any { return &Table{bucketsByKey: map[timeKey]uint32{}} }}
+	valuePool arena.Pool[int64]
+	// indexPool has only zeros. A ranking has an index for every store, but a record for few of them.
+	indexPool arena.Pool[uint32]
+)
 
 // NewTable returns an empty table. Release recycles it.
 func NewTable(p *Plan, memory *MemoryReservation) *Table {
@@ -63,17 +71,18 @@ func NewTable(p *Plan, memory *MemoryReservation) *Table {
 
 // Release recycles t, which must not be used afterward. Its memory stays counted.
 func (t *Table) Release() {
-	if 8*cap(t.values)+4*cap(t.recordIndexes)+bucketBytes*cap(t.keys) > maxPooledBytes {
-		return
-	}
 	for _, key := range t.records[t.getFirstRecord():] {
 		*t.findRecordIndex(key) = 0
+	}
+	indexPool.Put(t.indexArray)
+	valuePool.Put(t.valueArray)
+	if 8*cap(t.records)+bucketBytes*cap(t.keys) > maxPooledBytes {
+		return
 	}
 	clear(t.bucketsByKey)
 	t.rowDoubts.reset()
 	*t = Table{
-		keys: t.keys[:0], bucketsByKey: t.bucketsByKey, records: t.records[:0], recordIndexes: t.recordIndexes[:0],
-		values: t.values[:0], totals: t.totals, rowDoubts: t.rowDoubts,
+		keys: t.keys[:0], bucketsByKey: t.bucketsByKey, records: t.records[:0], totals: t.totals, rowDoubts: t.rowDoubts,
 	}
 	tablePool.Put(t)
 }
@@ -141,8 +150,20 @@ func (t *Table) findBucket(key timeKey) uint32 {
 	if batchSize := max(1, 256/(groupCount+1)); (len(t.keys)-1)%batchSize == 0 {
 		t.countBytes(batchSize * (bucketBytes + 4*groupCount))
 	}
-	t.recordIndexes = slices.Grow(t.recordIndexes, groupCount)[:len(t.keys)*groupCount]
+	t.extendRecordIndexes(len(t.keys) * groupCount)
 	return uint32(len(t.keys) - 1)
+}
+
+func (t *Table) extendRecordIndexes(length int) {
+	const minLength = 256
+	if length > cap(t.recordIndexes) {
+		array := indexPool.Get(max(minLength, length, len(t.recordIndexes)*5/4))
+		copy(array.Elements, t.recordIndexes)
+		clear(t.recordIndexes)
+		indexPool.Put(t.indexArray)
+		t.indexArray, t.recordIndexes = array, array.Elements
+	}
+	t.recordIndexes = t.recordIndexes[:length]
 }
 
 func (t *Table) findRecordIndex(key recordKey) *uint32 {
@@ -182,20 +203,21 @@ func (t *Table) reserveRecords(recordCount int) {
 
 // resizeColumns moves the columns apart, within their array if it has room.
 func (t *Table) resizeColumns(capacity int) {
-	p, values := t.plan, t.values
+	p, array := t.plan, t.valueArray
 	t.countBytes((capacity - t.capacity) * (8*p.recordSize + 8))
-	if length := capacity * p.recordSize; length <= cap(values) {
-		values = values[:length]
-	} else {
-		values = make([]int64, length)
+	if array == nil || capacity*p.recordSize > len(array.Elements) {
+		defer valuePool.Put(array)
+		array = valuePool.Get(capacity * p.recordSize)
 	}
+	values := array.Elements[:capacity*p.recordSize]
 	for column := p.columnCount - 1; column >= 0; column-- {
 		start, width := p.locateColumn(column)
 		old, _ := t.getColumn(column)
 		moved := values[start*capacity:][:width*capacity]
 		clear(moved[copy(moved, old):])
 	}
-	t.values, t.capacity = values, capacity
+	t.values, t.valueArray, t.capacity = values, array, capacity
+	t.records = slices.Grow(t.records, capacity-len(t.records))
 }
 
 // Merge adds other to t, and releases it.

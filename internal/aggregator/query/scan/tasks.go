@@ -34,8 +34,6 @@ type Task struct {
 	parts []scanPartition
 	// ranking is set in the only task of a group that is scanned by key.
 	ranking *ranking
-	// isPruned means that the sums go to prunedRecord.
-	isPruned bool
 }
 
 // scanPartition is one class of a shard's selected stores or, under sums.ByStore, all of them.
@@ -119,7 +117,35 @@ func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *scanPartiti
 	// A comparison leaves out about one store-day in a hundred, on each side.
 	shape.DayCount, shape.SingleCount = 1, of.Stores.Count()
 	leftOutCost := (g.columns.EstimateRead(shape)/100 + pairingCost) * time.Duration(2*len(p.offsets)*dayCount)
-	return stepCost*time.Duration(stepCount*(1+len(p.offsets))) + leftOutCost
+	return stepCost*time.Duration(stepCount*(1+len(p.offsets))) + leftOutCost +
+		g.estimateWeek(axis, of)*time.Duration(g.countWeeks(days, of))
+}
+
+// countWeeks returns the number of weeks of days for which a task reads the breakdowns of a part.
+func (g *Group) countWeeks(days cell.DayRange, of *scanPartition) (count int) {
+	if !g.usesWeeks {
+		return 0
+	}
+	for first := g.plans[0].findFirstWeek(days.First).First; first <= days.Last; first += cell.DaysPerWeek {
+		if of.input.Snapshot == nil || of.input.Snapshot.MayHaveWeek(first) {
+			count++
+		}
+	}
+	return count
+}
+
+// estimateWeek returns the CPU time of one week's breakdowns of a part.
+func (g *Group) estimateWeek(axis sums.Axis, of *scanPartition) time.Duration {
+	if !g.usesWeeks {
+		return 0
+	}
+	if axis != sums.ByStore {
+		axis = sums.NoAxis
+	}
+	shape := sums.ReadShape{Axis: axis, DayCount: 1, ShardSize: of.input.Stores.StoreCount, SingleCount: of.SingleCount}
+	cost, comparisonCount := g.columns.EstimateRead(shape), time.Duration(len(g.plans[0].offsets))
+	shape.SingleCount = of.Stores.Count() * cell.DaysPerWeek / 100 // Those of which a comparison leaves out a day.
+	return cost*(1+comparisonCount) + 2*comparisonCount*g.columns.EstimateRead(shape)
 }
 
 // findDays returns the days of the range on which any of inputs has cells, or is compared with cells. An input without
