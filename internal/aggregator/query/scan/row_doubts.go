@@ -30,14 +30,14 @@ type flaggedDaySet struct {
 	groupSets [layout.DayFlagCount][1 + maxComparisons]uint32
 }
 
-func (d *rowDoubts) reset() {
+func (d *rowDoubts) resetDoubts() {
 	clear(d.groupSets)
 	*d = rowDoubts{daySetIndexes: d.daySetIndexes[:0], daySets: d.daySets[:0], groupSets: d.groupSets[:0]}
 }
 
 // SetDoubts qualifies the rows of t.
 func (t *Table) SetDoubts(doubts layout.Doubts) {
-	t.rowDoubts.reset()
+	t.resetDoubts()
 	t.doubts = doubts
 }
 

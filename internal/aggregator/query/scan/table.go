@@ -80,7 +80,7 @@ func (t *Table) Release() {
 		return
 	}
 	clear(t.bucketsByKey)
-	t.rowDoubts.reset()
+	t.resetDoubts()
 	*t = Table{
 		keys: t.keys[:0], bucketsByKey: t.bucketsByKey, records: t.records[:0], totals: t.totals, rowDoubts: t.rowDoubts,
 	}
