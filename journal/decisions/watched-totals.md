@@ -40,6 +40,9 @@ which also covers a backup that is taken inside a receipt.
 The model then found a flaw of 0.6.0 in 1 of 1,000 seeds, which closes by the relay make frequent: the close of yesterday ended a cut last row of today.
 A close now always exempts the receipts of later days.
 
+A tester (a model) found that the report of an unlisted till counted only while its file stayed, so an archived one left the day exact without that till.
+It is now kept like any other, and blocks its day until the till is listed or reports zeros.
+
 A clearing discards a day's totals, so the gateway asked for them again, and the relay brought the mismatch back. A cleared day now awaits none.
 
 ## Results

@@ -29,16 +29,24 @@ type Row struct {
 // Day has the reports of one business day, which outlast their files. Each method takes configuredTills, which is
 // only WholeStore if no till is configured.
 type Day struct {
+	// Reports has nil for a till whose last rows were invalid or ambiguous.
 	Reports map[string]dayreport.Totals `json:"reports,omitzero"`
 	// Tills is set by FixTills.
 	Tills []string `json:"tills,omitzero"`
 }
 
+// listTills returns the tills whose reports are summed: the fixed ones, and each added one that has reported.
 func (d *Day) listTills(configuredTills []string) []string {
-	if d.Tills != nil {
-		return d.Tills
+	if d.Tills == nil {
+		return configuredTills
 	}
-	return configuredTills
+	tills := slices.Clone(d.Tills)
+	for _, till := range configuredTills {
+		if _, hasReported := d.Reports[till]; hasReported && tills[0] != WholeStore && !slices.Contains(tills, till) {
+			tills = append(tills, till)
+		}
+	}
+	return tills
 }
 
 // FixTills keeps the day's expected tills, so that a till that is added or retired later does not change its sum.
@@ -47,47 +55,43 @@ func (d *Day) FixTills(configuredTills []string) {
 }
 
 // ApplyRows replaces the report of each till that rows has. Two rows that differ can be a correction or two shifts, so
-// their till then has no report.
+// their till then has no valid report. That of an unlisted till is kept too, since it shows that the list is outdated.
 func (d *Day) ApplyRows(rows []Row, configuredTills []string) (problem error) {
-	firstRows, ambiguousTills := map[string]Row{}, []string{}
+	tills, firstRows := d.listTills(configuredTills), map[string]Row{}
+	if d.Reports == nil {
+		d.Reports = map[string]dayreport.Totals{}
+	}
 	for _, row := range rows {
-		switch tills := d.listTills(configuredTills); {
-		case slices.Contains(tills, row.Till):
+		switch {
 		case row.Till == WholeStore && len(tills) == 1:
 			row.Till = tills[0]
 		case row.Till == WholeStore: // It is a subtotal, or the report of an unknown till.
 			continue
-		case !slices.Contains(configuredTills, row.Till):
-			problem = fmt.Errorf("%s has totals of till %.40q, which --watch-tills does not list", row.Location, row.Till)
-			continue
 		case tills[0] == WholeStore:
+			if configuredTills[0] == WholeStore {
+				problem = fmt.Errorf("%s has totals of till %.40q, which --watch-tills does not list", row.Location, row.Till)
+			}
 			continue
-		default:
-			d.Tills = append(d.Tills, row.Till)
 		}
 		first, isRepeat := firstRows[row.Till]
 		switch {
 		case row.Totals == nil:
-			problem = fmt.Errorf("%s has invalid totals; the relay's log has the reason", row.Location)
-		case isRepeat && !maps.Equal(first.Totals, row.Totals):
-			problem = fmt.Errorf("%s and %s have different totals of %s; keep one row with its whole day",
-				first.Location, row.Location, describeTill(row.Till))
-		default:
-			firstRows[row.Till] = row
-			continue
+			problem, d.Reports[row.Till] = fmt.Errorf("%s has invalid totals; the relay's log has the reason", row.Location), nil
+		case !isRepeat:
+			d.Reports[row.Till] = row.Totals
+		case first.Totals != nil && !maps.Equal(first.Totals, row.Totals):
+			problem, d.Reports[row.Till] = fmt.Errorf("%s and %s have different totals of %s; keep one row with its whole day",
+				first.Location, row.Location, describeTill(row.Till)), nil
 		}
-		ambiguousTills = append(ambiguousTills, row.Till)
-	}
-	if d.Reports == nil {
-		d.Reports = map[string]dayreport.Totals{}
-	}
-	for till, row := range firstRows {
-		d.Reports[till] = row.Totals
-	}
-	for _, till := range ambiguousTills {
-		delete(d.Reports, till)
+		if !isRepeat {
+			firstRows[row.Till] = row
+		}
 	}
 	return problem
+}
+
+func isZero(totals dayreport.Totals) bool {
+	return totals != nil && !slices.ContainsFunc(slices.Collect(maps.Values(totals)), func(n int64) bool { return n != 0 })
 }
 
 func describeTill(till string) string {
@@ -101,6 +105,12 @@ func describeTill(till string) string {
 // a missing void of another day's sale, so needsCount is set if the files can have one.
 func (d *Day) SumReports(configuredTills []string, needsCount bool) (sum dayreport.Totals, err error) {
 	tills := d.listTills(configuredTills)
+	for _, till := range slices.Sorted(maps.Keys(d.Reports)) {
+		if till != WholeStore && tills[0] != WholeStore && !slices.Contains(tills, till) && !isZero(d.Reports[till]) {
+			return nil, fmt.Errorf("till %.40q has reported, and --watch-tills does not list it; add it, "+
+				"or replace its report by a row of zeros if no such till has traded", till)
+		}
+	}
 	missingTills := slices.DeleteFunc(slices.Clone(tills), func(till string) bool { return d.Reports[till] != nil })
 	switch {
 	case len(missingTills) > 0 && len(tills) > 1:

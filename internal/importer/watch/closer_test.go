@@ -187,3 +187,32 @@ func TestClearedMismatchStaysCleared(t *testing.T) {
 		}
 	})
 }
+
+func TestReportOfAnUnlistedTillOutlastsItsFile(t *testing.T) {
+	const listedRows = tillTotalsHeader + "2026-01-13,1,3.00,0,3\n2026-01-13,2,2.00,0,2\n"
+	for _, unlistedRow := range []string{"2026-01-13,3,1.00,0,1\n", "2026-01-13,3,one,0,1\n"} {
+		for _, isRealTill := range []bool{false, true} {
+			runStore(t, func(s *store) {
+				s.advanceTo(0, 16)
+				s.writeText("z.csv", listedRows+unlistedRow)
+				s.sleep(2 * pollInterval)
+				s.requireSuccess(os.Remove(s.getPath("z.csv")))
+				s.sellOnFirstDay()
+				s.killRelay()
+				s.startRelay()
+				s.requireDay(3, "unverified", `till "3" has reported`)
+				if !isRealTill {
+					s.writeText("z.csv", tillTotalsHeader+"2026-01-13,3,0,0,0\n")
+					s.requireDay(5, "", "")
+					return
+				}
+				s.stop()
+				s.tills = []string{"1", "2", "3"}
+				s.writeText("lane3.csv", header+formatLaneRow(3, 6))
+				s.writeText("z.csv", tillTotalsHeader+"2026-01-13,3,1.00,0,1\n")
+				s.startRelay()
+				s.requireDay(6, "", "")
+			}, "1", "2")
+		}
+	}
+}
