@@ -3,6 +3,7 @@ package stormbench
 import (
 	"errors"
 	"os"
+	"runtime"
 	"strconv"
 	"sync"
 
@@ -33,21 +34,35 @@ func ReserveCores(firstCore, coreCount int) (reserved []int, err error) {
 		others.Clear(core)
 		reserved = append(reserved, core)
 	}
+	return reserved, setAffinity(&others)
+}
+
+// releaseCores undoes ReserveCores for this process.
+func releaseCores() error {
+	all, err := getInitialAffinity()
+	if err != nil {
+		return err
+	}
+	defer runtime.SetDefaultGOMAXPROCS()
+	return setAffinity(&all)
+}
+
+func setAffinity(cores *unix.CPUSet) error {
 	// A new thread inherits its creator's affinity. The second pass covers threads created during the first.
 	for range 2 {
 		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, thread := range threads {
 			threadID, err := strconv.Atoi(thread.Name())
 			if err == nil {
-				err = unix.SchedSetaffinity(threadID, &others)
+				err = unix.SchedSetaffinity(threadID, cores)
 			}
 			if err != nil && !errors.Is(err, unix.ESRCH) {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return reserved, nil
+	return nil
 }

@@ -120,16 +120,26 @@ func (d *Driver) RunQuery(ctx context.Context, query *workload.Query) (*check.An
 
 // Finish runs the rate search, if there is one, and then checks every answer that the driver has received.
 func (d *Driver) Finish(ctx context.Context, report *Report) error {
+	err := d.sendLastQueries(ctx, report)
+	if err == nil {
+		d.checkAnswers(report)
+	}
+	return err
+}
+
+func (d *Driver) sendLastQueries(ctx context.Context, report *Report) error {
 	if d.options.Mix != workload.QueryMix && d.options.Rate > 0 && d.options.MachineNumber == 0 {
 		if err := d.measureRefresh(ctx, report); err != nil {
 			return err
 		}
 	}
 	if d.options.SearchesRate {
-		if err := d.searchRate(ctx, report); err != nil {
-			return err
-		}
+		return d.searchRate(ctx, report)
 	}
+	return nil
+}
+
+func (d *Driver) checkAnswers(report *Report) {
 	answers, checked := d.sender.answers, d.sender.checkedAnswers
 	oracle := check.NewOracle(d.Model)
 	d.options.reportProgress("checking the versions and totals of %d answers", len(answers))
@@ -139,7 +149,6 @@ func (d *Driver) Finish(ctx context.Context, report *Report) error {
 	failures = append(failures, oracle.FindWrongAnswers(checked, d.round.Single)...)
 	report.AnswerCount, report.CheckedAnswerCount = len(answers), len(checked)
 	report.WrongAnswerCount, report.WrongAnswers = len(failures), listDistinctErrors(failures)
-	return nil
 }
 
 // measureRefresh records the body sizes of the default page, and of its refresh if nothing has changed.

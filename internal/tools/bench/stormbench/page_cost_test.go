@@ -42,7 +42,7 @@ func readOwnCPUTime() time.Duration {
 func BenchmarkPageCost(b *testing.B) {
 	mixes := strings.Split(*pageCostMixes, ",")
 	local := startIdleCluster(b, func(options *Options, localOptions *LocalOptions) {
-		options.Mix, localOptions.NodeBinary, localOptions.CoresPerAggregator = mixes[len(mixes)-1], *pageCostBinary, 0
+		options.Mix, localOptions.NodeBinary = mixes[len(mixes)-1], *pageCostBinary
 		options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, *pageCostProfileDuration
 	})
 	for _, mix := range mixes {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -127,4 +129,25 @@ func (s *sender) decodeSamples() {
 		}
 		_ = workers.Wait() // No worker returns an error.
 	}
+}
+
+// prefaultHeap touches the memory that the replies of a window will take, and leaves it to the next collection. On a
+// virtual machine, page faults otherwise take a third of a request's CPU time.
+func prefaultHeap(options *Options) {
+	const queriesPerPage, bytesPerStore, chunkBytes, maxBytes = 6.5, 3.5, 64 << 20, 12 << 30
+	if options.Mix == workload.QueryMix || options.Mix == workload.ManagerMix { // Most of their replies are not kept.
+		return
+	}
+	pageCount := options.Rate / queriesPerPage * (options.WarmUp + options.Window).Seconds()
+	chunks := make([][]byte, int(min(pageCount*bytesPerStore*float64(options.Stores), maxBytes)/chunkBytes))
+	var workers sync.WaitGroup
+	for index := range chunks {
+		workers.Go(func() {
+			chunks[index] = make([]byte, chunkBytes)
+			for offset := 0; offset < chunkBytes; offset += os.Getpagesize() {
+				chunks[index][offset] = 1
+			}
+		})
+	}
+	workers.Wait()
 }
