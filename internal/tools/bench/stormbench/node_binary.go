@@ -10,11 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/tools/bench/stormbench/storehost"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/measure"
 )
@@ -182,9 +185,27 @@ func (l *Local) runFirstStart(ctx context.Context, groups map[string]*replicaGro
 	if _, err := measureStep(ctx, rebuildTimeout, l.cluster.StartAggregators); err != nil {
 		return err
 	}
-	err := l.waitForSums(ctx)
+	err := l.waitForCompleteSums(ctx)
 	for _, node := range l.cluster.Aggregators {
 		node.Kill()
 	}
 	return err
+}
+
+// waitForCompleteSums is stricter than waitForSums, since every later run would repeat what the cache lacks. A node
+// that has just started counts no pending file yet, and a busy one may not answer.
+func (l *Local) waitForCompleteSums(ctx context.Context) error {
+	const requiredPollCount = 10
+	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
+	defer cancel()
+	mayBeBuilding := func(r reading) bool { return r.time.IsZero() || r.pendingSumFileCount > 0 }
+	for pollCount := 0; pollCount < requiredPollCount; pollCount++ {
+		if err := storehost.SleepUntil(ctx, time.Now().Add(sumsPollInterval)); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(l.readUsage(ctx), mayBeBuilding) {
+			pollCount = -1
+		}
+	}
+	return nil
 }
