@@ -49,6 +49,8 @@ type preparation struct {
 	// hourlyPairs lists the earlier and the later day of each pair that is compared by hour. Retention ends that, and
 	// changes no period.
 	hourlyPairs [][2]cell.Day
+	// weekDays has each day on which a week with a breakdown may start, counted from the origin's first period.
+	weekDays Bitmap
 	// fittingSchema is the last one that fitsSchema has accepted.
 	fittingSchema atomic.Pointer[Schema]
 }
@@ -57,6 +59,8 @@ type preparation struct {
 type preparedSource struct {
 	runningTotals
 	Source
+	// weeks may be nil.
+	weeks *weekTotals
 }
 
 // findSourceIndex returns -1 if the offset of source is not prepared.
@@ -152,6 +156,12 @@ func (p *preparation) buildSources(origin *Snapshot) error {
 			p.sources = append(p.sources, prepared)
 		}
 	}
+	b.indexWeeks()
+	for _, prepared := range p.sources {
+		if prepared != nil && b.failure == nil {
+			prepared.weeks = b.buildWeekTotals(prepared.Source)
+		}
+	}
 	return b.failure
 }
 
@@ -169,6 +179,8 @@ type sourceBuilder struct {
 	target  *preparation
 	vector  Vector
 	encoder pageEncoder
+	// lastStoredWeek is the first day of the last week of which a base has breakdowns, or -1.
+	lastStoredWeek cell.Day
 	// failure is the first error of a read, after which the sums are invalid.
 	failure error
 }

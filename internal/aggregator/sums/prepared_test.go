@@ -29,7 +29,7 @@ func (f *fixture) releaseHour(store int, endHour int64) {
 	key := cell.Key{Day: today, Slot: cell.Slot(endHour - 1), Product: 2}
 	changes := map[cell.Key]cell.Values{key: {1 + f.Int64N(999), 1, 10, 10}}
 	for _, old := range sortCells(f.cells[store]) {
-		if f.IntN(10) == 0 && old.Day < today {
+		if f.IntN(10) == 0 && old.Day < today && !old.View.IsWeekly() {
 			old.Values[cell.RefundCents] += 9
 			changes[old.Key] = old.Values
 		}

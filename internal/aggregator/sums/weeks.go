@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"cmp"
 	"math/bits"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -9,7 +10,7 @@ import (
 )
 
 // A weekly breakdown moves sales from rests of department to their categories. It is true only of a sum over all days
-// of its week, so no other table includes it, and Reader.AddWeek adds it on request.
+// of its week, so no other table includes it, and Reader.AddWeeks adds it on request.
 
 // weekTable holds the weekly breakdowns of the weeks that start on one day.
 type weekTable struct {
@@ -22,6 +23,8 @@ type weekTable struct {
 type weekReader struct {
 	reader block.CellReader
 	rows   []block.Row
+	// otherStores has those that a read subtracts from weekTotals.
+	otherStores Bitmap
 }
 
 // visitWeek calls visit with each weekly cell of a store's firstDay, in the measures of a sum. Those of a later
@@ -77,22 +80,73 @@ func (b *builder) addWeek(day cell.Day, index int) error {
 	return nil
 }
 
-// MayHaveWeek reports whether AddWeek may add anything for firstDay. It reads nothing.
-func (s *Snapshot) MayHaveWeek(firstDay cell.Day) bool {
-	index, found := s.findPeriod(firstDay)
-	if !found {
-		return false
+// CountWeeks returns the number of weeks, which start on weeks.First and every seventh day after it, for which AddWeeks
+// may add anything. It reads nothing.
+func (s *Snapshot) CountWeeks(weeks cell.DayRange) (count int) {
+	for firstDay := weeks.First; firstDay <= weeks.Last; firstDay += cell.DaysPerWeek {
+		if s.mayHaveWeek(firstDay) {
+			count++
+		}
 	}
-	p := s.periods[index]
-	b := p.base.getIfBuilt()
-	return b == nil || b.Weeks[firstDay-p.first].Table.IsStored || p.days[firstDay-p.first].live != nil
+	return count
 }
 
-// AddWeek adds to output the weekly breakdowns of those of stores whose week is of source.Kind. source.Days is one
-// week. They go only to the columns of single products, so columns must not stand for a product by its department. axis
-// is ByStore, or NoAxis for the given lane. It fails as Add does.
-func (r *Reader) AddWeek(output *Vector, source Source, stores Bitmap, columns *ColumnList, axis Axis, lane int) error {
-	r.startRead(output, stores, columns, axis)
+func (s *Snapshot) mayHaveWeek(firstDay cell.Day) bool {
+	if firstDay < s.preparedEnd {
+		periods := s.prepared.origin.periods
+		return len(periods) > 0 && firstDay >= periods[0].first &&
+			s.prepared.weekDays.Contains(int(firstDay-periods[0].first))
+	}
+	index, found := s.findPeriod(firstDay)
+	return found && s.periods[index].mayHaveWeek(firstDay-s.periods[index].first)
+}
+
+func (p *period) mayHaveWeek(dayIndex cell.Day) bool {
+	b := p.base.getIfBuilt()
+	return b == nil || b.Weeks[dayIndex].Table.IsStored || p.days[dayIndex].live != nil
+}
+
+// weekRead holds the arguments of AddWeeks.
+type weekRead struct {
+	Source
+	output  *Vector
+	stores  Bitmap
+	columns *ColumnList
+	axis    Axis
+	lane    int
+}
+
+// AddWeeks adds to output the weekly breakdowns of each week of source.Days, which has whole weeks, for those of stores
+// whose week is of source.Kind. They go only to the columns of single products, so columns must not stand for a product
+// by its department. axis is ByStore, or NoAxis for the given lane. It fails as Add does.
+func (r *Reader) AddWeeks(
+	output *Vector, source Source, stores Bitmap, columns *ColumnList, axis Axis, lane int,
+) error {
+	read := weekRead{source, output, stores, columns, axis, lane}
+	added, err := r.addWeekTotals(read)
+	if err == nil {
+		err = r.addSingleWeeks(read, cell.DayRange{First: source.Days.First, Last: added.First - 1})
+	}
+	if err == nil {
+		err = r.addSingleWeeks(read, cell.DayRange{First: added.Last + 1, Last: source.Days.Last})
+	}
+	return err
+}
+
+func (r *Reader) addSingleWeeks(read weekRead, weeks cell.DayRange) (err error) {
+	for first := weeks.First; first <= weeks.Last && err == nil; first += cell.DaysPerWeek {
+		if r.mayHaveWeek(first - read.getShift()) {
+			read.Days = cell.GetWeek(first)
+			err = cmp.Or(r.addSingleWeek(&read), r.checkLimits())
+		}
+	}
+	return err
+}
+
+// addSingleWeek adds read, whose Days are one week.
+func (r *Reader) addSingleWeek(read *weekRead) error {
+	source, output, columns, lane := &read.Source, read.output, read.columns, read.lane
+	r.startRead(output, read.stores, columns, read.axis)
 	if source.Kind != Everything {
 		source.Comparison.keepLeftOutWeeks(r.stores, source.Days, source.Kind)
 	}

@@ -80,7 +80,7 @@ func (g *Group) appendClassTask(tasks []Task, whole Task, maxTaskCost time.Durat
 	if cohorts.HasAllSums(whole.days, g.counted.offsets, g.columns, whole.axis) {
 		stepCount, laneCount := g.plans[0].countSteps(whole.axis, whole.days, &whole.parts[0])
 		whole.Cost = time.Duration(stepCount) * (cohortTaskCost + time.Duration(laneCount*g.columns.Width)*accumulateCost)
-		weekCount := g.countWeeks(whole.days, &whole.parts[0])
+		weekCount := g.countWeeks(whole.axis, whole.days, &whole.parts[0])
 		for index := 0; index < len(whole.parts) && weekCount > 0; index++ {
 			whole.Cost += time.Duration(weekCount) * g.estimateWeek(whole.axis, &whole.parts[index])
 		}

@@ -96,15 +96,15 @@ func (s *shardSource) AddSums(output *sums.Vector, read Read) (err error) {
 	return err
 }
 
-// AddWeek implements Source. No cohort has weekly sums.
-func (s *shardSource) AddWeek(output *sums.Vector, read Read, lane int) (err error) {
-	source, firstDay := read.toSource(), read.Days.First
+// AddWeeks implements Source. No cohort has weekly sums.
+func (s *shardSource) AddWeeks(output *sums.Vector, read Read, lane int) (err error) {
+	source, weeks := read.toSource(), read.Days
 	if read.IsEarlier {
-		firstDay -= read.Offset
+		weeks = weeks.Shift(-read.Offset)
 	}
 	for index := 0; index < len(s.parts) && err == nil; index++ {
 		part := &s.parts[index]
-		if !part.input.Snapshot.MayHaveWeek(firstDay) {
+		if part.input.Snapshot.CountWeeks(weeks) == 0 {
 			continue
 		}
 		if read.isCompared() {
@@ -113,7 +113,7 @@ func (s *shardSource) AddWeek(output *sums.Vector, read Read, lane int) (err err
 		}
 		s.reader.Snapshot = part.input.Snapshot
 		if err == nil {
-			err = s.reader.AddWeek(output, source, part.Stores, read.Columns, read.Axis, lane)
+			err = s.reader.AddWeeks(output, source, part.Stores, read.Columns, read.Axis, lane)
 		}
 	}
 	return err

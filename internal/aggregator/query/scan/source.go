@@ -9,10 +9,10 @@ import (
 type Source interface {
 	// AddSums adds the cells of read to output, which has read.Columns.Width indexes for each lane of read.Axis.
 	AddSums(output *sums.Vector, read Read) error
-	// AddWeek is AddSums for the weekly breakdowns of read.Days, which is one week. They go to lane, unless the lanes are
-	// stores. A store's week is sums.Missing if the total comparison leaves out any of its sales, and otherwise
+	// AddWeeks is AddSums for the weekly breakdowns of read.Days, which has whole weeks. They go to lane, unless the
+	// lanes are stores. A store's week is sums.Missing if the total comparison leaves out any of its sales, and otherwise
 	// sums.Unpaired if the like-for-like one does.
-	AddWeek(output *sums.Vector, read Read, lane int) error
+	AddWeeks(output *sums.Vector, read Read, lane int) error
 	// MayHaveCells is false if AddSums would add nothing.
 	MayHaveCells(read Read) bool
 }

@@ -118,20 +118,23 @@ func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *scanPartiti
 	shape.DayCount, shape.SingleCount = 1, of.Stores.Count()
 	leftOutCost := (g.columns.EstimateRead(shape)/100 + pairingCost) * time.Duration(2*len(p.offsets)*dayCount)
 	return stepCost*time.Duration(stepCount*(1+len(p.offsets))) + leftOutCost +
-		g.estimateWeek(axis, of)*time.Duration(g.countWeeks(days, of))
+		g.estimateWeek(axis, of)*time.Duration(g.countWeeks(axis, days, of))
 }
 
-// countWeeks returns the number of weeks of days for which a task reads the breakdowns of a part.
-func (g *Group) countWeeks(days cell.DayRange, of *scanPartition) (count int) {
+// countWeeks returns the number of times that a task reads the breakdowns of a part for a week of days.
+func (g *Group) countWeeks(axis sums.Axis, days cell.DayRange, of *scanPartition) int {
 	if !g.usesWeeks {
 		return 0
 	}
-	for first := g.plans[0].findFirstWeek(days.First).First; first <= days.Last; first += cell.DaysPerWeek {
-		if of.input.Snapshot == nil || of.input.Snapshot.MayHaveWeek(first) {
-			count++
-		}
+	p, snapshot := g.plans[0], of.input.Snapshot
+	days.First = p.findFirstWeek(days.First).First
+	switch {
+	case snapshot == nil:
+		return (days.CountDays() + cell.DaysPerWeek - 1) / cell.DaysPerWeek
+	case axis == sums.NoAxis && len(p.periodStarts) == 1:
+		return snapshot.CountWeekReads(days, p.offsets, of.Stores)
 	}
-	return count
+	return snapshot.CountWeeks(days)
 }
 
 // estimateWeek returns the CPU time of one week's breakdowns of a part.

@@ -35,19 +35,18 @@ func (s *Scanner) addWeeks(read Read) error {
 		read.Kind = sums.Everything
 	}
 	p, days, isByDay := s.plans[0], read.Days, read.Axis == sums.ByDay
-	for week := p.findFirstWeek(days.First); week.First <= days.Last; week = week.Shift(cell.DaysPerWeek) {
-		if week.Last > p.getPeriod(week.First).Last {
+	for week := p.findFirstWeek(days.First); week.First <= days.Last; week = cell.GetWeek(week.Last + 1) {
+		periodLast, lane := p.getPeriod(week.First).Last, 0
+		if week.Last > periodLast {
 			continue
 		}
-		lane := 0
 		if isByDay {
 			read.Axis, lane = sums.NoAxis, int(week.First-days.First)
+		} else { // The following weeks of the period go to the same lane.
+			week.Last += (min(periodLast, days.Last+cell.DaysPerWeek-1) - week.Last) / cell.DaysPerWeek * cell.DaysPerWeek
 		}
 		read.Days = week
-		if err := s.source.AddWeek(s.vector, read, lane); err != nil {
-			return err
-		}
-		if err := s.checkLimits(); err != nil {
+		if err := s.source.AddWeeks(s.vector, read, lane); err != nil {
 			return err
 		}
 	}
