@@ -249,6 +249,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Watched days need control totals](decisions/watched-days.md)
 - [Removing a repeated export](decisions/removing-a-repeated-export.md)
 - [The gateway accepts only programs of 0.6.0 and later](decisions/only-one-release-back.md)
+- [Only stores with lanes announce their releases](decisions/announcing-in-every-store.md)
 - [The relay closes a watched day with the totals beside its files](decisions/watched-totals.md)
 - [The named sale ends the flags of an unlinked refund](decisions/remedy-of-unlinked-refunds.md)
 - [Unmarked records are judged by the series of their ids](decisions/series-of-unmarked-ids.md)

@@ -28,7 +28,7 @@ func (c ControlTotals) omitFields(other ControlTotals) ControlTotals {
 }
 
 // mergeTotals returns the totals of day after sent, and which of them are asserted. Asserted totals only add to stated
-// ones, and stated ones end every assertion.
+// ones, and stated ones end every assertion. Whole totals also withdraw the units, which a report may count otherwise.
 func (e *engine) mergeTotals(day cell.Day, sent ControlTotals, isAsserted bool) (totals, asserted ControlTotals) {
 	earlier := e.state.ControlTotals[day]
 	stated := earlier.omitFields(e.state.AssertedTotals[day])
@@ -37,6 +37,8 @@ func (e *engine) mergeTotals(day cell.Day, sent ControlTotals, isAsserted bool) 
 		return earlier, e.state.AssertedTotals[day]
 	case isAsserted:
 		return stated.fillFrom(sent), sent.omitFields(stated)
+	case sent.canVerify():
+		stated.Units = nil
 	}
 	return sent.fillFrom(stated), ControlTotals{}
 }

@@ -78,8 +78,8 @@ func (e *engine) noteReleasedLinks(cells []cell.Cell) {
 }
 
 // findWatchedDays returns the days that the batch of header adds to watchedState.Days. The time that cursor has
-// claimed without files keeps its evidence.
-func (e *engine) findWatchedDays(cursor lane.Cursor, header lane.Header, reading clockReading) daySet {
+// claimed without files keeps its evidence, as does a day on which the lane is not expected.
+func (e *engine) findWatchedDays(cursor lane.Cursor, header lane.Header, reading clockReading) (watched daySet) {
 	since := cursor.BatchTime
 	switch {
 	case header.HasFileSource && len(cursor.Spans) > 0:
@@ -91,7 +91,12 @@ func (e *engine) findWatchedDays(cursor lane.Cursor, header lane.Header, reading
 	}
 	days := e.listSpanDays(lane.Span{Since: since, Through: reading.getLatest().UnixMilli() + 1})
 	days.remove(0, e.getReplayStart()-1)
-	return days
+	for day := range days.iterateDays {
+		if slices.Contains(listExpectedLanes(e.store.Lanes, day), header.Lane) {
+			watched.add(day, day)
+		}
+	}
+	return watched
 }
 
 // refreshWatchedDays is part of each release. It adds the days on which a lane with files is silent.
@@ -99,11 +104,7 @@ func (e *engine) refreshWatchedDays() {
 	watched, reading := &e.state.Watched, e.clock.readTime()
 	days := slices.Clone(watched.Days)
 	for _, listed := range e.store.Lanes {
-		for day := range e.findWatchedDays(e.state.Lanes.Cursors[listed.ID], lane.Header{}, reading).iterateDays {
-			if listed.IsExpected(day) {
-				days.add(day, day)
-			}
-		}
+		days.addAll(e.findWatchedDays(e.state.Lanes.Cursors[listed.ID], lane.Header{Lane: listed.ID}, reading))
 	}
 	var unverifiedDays daySet
 	for day := range days.iterateDays {
@@ -186,9 +187,11 @@ func (e *engine) listAwaitedTotals(reading clockReading) (awaited daySet) {
 }
 
 // checkVerifiedDay rejects added if it is a watched receipt that the agreeing totals of its day do not count. It can
-// repeat a saved one under another lane, number or time zone.
+// repeat a saved one under another lane, number or time zone. No watcher sends an evicted receipt again, so once the
+// list is half full it is recorded, and its day is a mismatch.
 func (e *engine) checkVerifiedDay(added *link.Record, arrived *arrival) *Rejection {
-	if !added.IsWatched || arrived.isResubmitted || arrived.isRetry || !e.isVerifiedByTills(e.getDay(added.Time)) {
+	if !added.IsWatched || arrived.isResubmitted || arrived.isRetry || !e.isVerifiedByTills(e.getDay(added.Time)) ||
+		e.rejected.byteCount > maxRejectedBytes/2 {
 		return nil
 	}
 	rejected := newRejection(CodeVerifiedDay, "the control totals of %s agree without this receipt; resolve it if "+

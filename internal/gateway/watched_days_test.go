@@ -287,3 +287,39 @@ func TestUnitsOfControlTotalsAllowForEachWayToCountVoids(t *testing.T) {
 		}
 	}
 }
+
+func TestNewTotalsRecordMoreLateReceiptsThanTheRejectedListHolds(t *testing.T) {
+	const lateCount = 12000
+	s := newVerifiedWatchedStore(t)
+	s.sendThrough(s.a, newSales("late", lateCount, oneDay+11*time.Hour)...)
+	if s.closeAsRelay(1, 60+lateCount).HasMismatch {
+		t.Error("the new totals differ")
+	}
+	s.requireExactSales(1, 60+lateCount)
+}
+
+// The claim of a relay that has an unfinished receipt in an old file starts on the day of that file.
+func TestClaimWithFilesFlagsNoDayOnWhichItsLaneIsNotExpected(t *testing.T) {
+	s := newLaneStore(t)
+	s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b"}, chain.Lane{ID: "c", From: new(getTestDay(4))})
+	s.tradeDays(0, 2)
+	s.sendThrough(&testOutbox{laneID: "c", id: "c1", hasFileSource: true})
+	s.tradeDays(3, 3)
+	s.requireUnverifiedDays("")
+}
+
+func TestWholeTotalsWithoutUnitsEndAMismatchOfUnits(t *testing.T) {
+	s := newWatchingStore(t)
+	s.tradeInBothLanes(oneDay + 9*time.Hour)
+	s.reportUntil(2*oneDay+8*time.Hour, s.a, s.b)
+	sales, refunds := new(int64(4000)), new(int64(0))
+	for index, totals := range []ControlTotals{
+		{SalesCents: sales, RefundCents: refunds, Units: new(int64(7))}, {SalesCents: sales},
+		{SalesCents: sales, RefundCents: refunds},
+	} {
+		result, err := s.CloseDay(getTestDay(1), totals, CloseOptions{})
+		if err != nil || result.HasMismatch != (index < 2) {
+			t.Errorf("close %d returns %+v and %v, expected a mismatch only in the first two", index, result, err)
+		}
+	}
+}
