@@ -83,6 +83,23 @@ Tickets, the awaited catalog and the views were not measured by themselves. Hand
 
 I expected the rate to fall to about 600. It did not move: 759 before, 761 now. The corrections add under 1 ms to 16, and a page's time no longer includes its decoding. They will be a large part of a page of 1.5 ms.
 
+## Custom views and extracts
+
+These have only one run, on six cores of a loaded machine, with six aggregators of 92780266, 24,000 stores and 21 days. Requests go one at a time, which costs more than under load. So only the ratios carry over.
+
+```sh
+go test ./internal/tools/bench/stormbench -run xxx -bench PageCost -benchtime 8s -stores 24000 -days 21 -baskets 1667 -aggregators 6 -cores 0 -binary PATH
+```
+
+| | Aggregators' CPU time, ms | Reply |
+|---|---|---|
+| A preset page | 27.0 | Median 76 kB |
+| A page of `--mix explore`, over at most 21 days | 35.8 | Median 69 kB |
+| An extract by store and day, of up to 504,000 rows: CSV | 1,598 | 45 MB |
+| Parquet | 1,507 | 7.2 MB |
+
+The client took 5.5 ms to send and decode a page there, which is why decoding left the window. The same run with 100 days on an idle machine is still to do.
+
 ## The generator
 
 Between 505 and 848 pages a second it took 0.85 ms more for each page. Against a stub that returns 69 kB over TLS, at 5,000 a second on 8 cores, the page faults of the kept replies were the largest part of a profile. So the heap is touched before the window.
