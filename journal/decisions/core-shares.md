@@ -62,6 +62,27 @@ Three nodes of one core, 3,000 stores, and 244 pages a second, which take 45% of
 Each such moment let each of three nodes admit a full window, 120 ms of one core in all, and the cap on debt then forgave it. With the hold and the slow reopening, the cores are 80 to 100% busy, and the queue peaks at 50 to 150 ms. The longer debt gained too little to risk starving handshakes.
 The target of 100 ms is missed on these nodes. A window is a quarter as long for each core on nodes of four, which we could not measure.
 
+## The final rule
+
+The storm is that of the first tables, on the corrected benchmark, and includes [cheaper reconnects](resumption.md). Each figure is one run on the loaded machine. Times are in ms.
+
+| Case | Build | Refused | Page p99 | Visible p99 | Drain |
+|---|---|---|---|---|---|
+| Storm, 167 pages a second | 0.6.0 | 0 | 49 | 851 | 3,906 |
+| | Shares | 0, 0 | 43, 145 | 506, 679 | 1,290, 2,752 |
+| Storm, 273 pages a second | 0.6.0 | 0 | 146 | 1,283 | 3,832 |
+| | Shares | 0 | 124 | 957 | 2,404 |
+| All of 3,000 stores close their day; three nodes of one core, 243 pages a second | 0.6.0 | 107 | Refused | 1,271 | |
+| | **Shares** | 0 | 103 | 3,470 | |
+| | Shares, with a close as Live | 0 | 209 | 1,873 | |
+| Recall: `--days 31 --returns 60 --offline-stores 0`, 145 pages a second | 0.6.0 | 84 | Refused | 3,069 | 3,069 |
+| | Shares | 33, 0 | Refused, 58 | 8,156, 4,910 | 8,169, 5,003 |
+
+**A close is a real trade-off.** When every store closes at once, the hour in the same push misses 2 s as Backlog, and pages miss 100 ms as Live. Pages win. The other variant is `maxLiveBreakdownCellCount` raised to 32,000.
+Meeting both needs a gateway that sends the hour and the close as two versions, or closes that are spread over minutes. We did not measure live stores beside a close or a recall of the others.
+
+The recall's 33 refusals came from one stall of 570 ms, 6 s into the drain, with 5.3 GB of anonymous memory on two cores. We take it for a collection, and did not confirm that.
+
 ## What we found on the way
 
 - **A shed handshake sets the drain.** Every run with one took 3.8 s or more, and every run without one under 2.4 s: the gateway waits 1.5 s, is shed, and backs off for up to 2 s while the cores idle. The queue now holds a connection for 2.5 s, which is still under a gateway's timeout of 3 s. The first two tables precede that change, and the hold.
