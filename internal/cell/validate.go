@@ -30,7 +30,7 @@ func (r Rules) Validate(cells []Cell) error {
 		shifted := uint64((v[0] + limit) | (v[1] + limit) | (v[2] + limit) | (v[3] + limit) |
 			(v[4] + limit) | (v[5] + limit) | (v[6] + limit))
 		if shifted >= 2*MaxStoreMagnitude {
-			return fmt.Errorf("cell %+v has a measure outside ±%d", c.Key, MaxStoreMagnitude)
+			return fmt.Errorf("cell %+v has a measure outside ±%d", c.Key, int64(MaxStoreMagnitude))
 		}
 		isBreakdown := c.View == ViewBreakdownIn || c.View == ViewBreakdownOut || c.View.IsWeekly()
 		if isBreakdown && c.Values[Footfall] != 0 {
