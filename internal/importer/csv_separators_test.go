@@ -28,6 +28,7 @@ func TestQuantitiesAndAmountsProveTheirOwnSeparators(t *testing.T) {
 func TestNumberWithAnExponentIsReadUnlessItCanBeRounded(t *testing.T) {
 	mapping := readSample("cases/till.yaml")
 	checkFiles(t, "{1584 13 0 0 1}", "", mapping, expandRows("H|A:milk,1.0E+00,3.49E+00,|A:bread,1.2e1,1.235e+001,|"))
+	checkFiles(t, "{349 2 0 0 1}", "", mapping, expandRows("H|A:milk,1,3.49E+00,|A:bread,1,0E+00,|"))
 	checkFiles(t, noTotals, "plain numbers", mapping, expandRows("H|A:milk,1,1.23E+03,|B:milk,1.2E+02,1.00,|"))
 }
 

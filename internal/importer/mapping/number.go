@@ -84,10 +84,12 @@ func ExpandExponent(text string, decimalCount int) (string, error) {
 		return "", nil
 	}
 	exponent, _ := strconv.Atoi(match[2])
-	if len(match[1])-exponent < decimalCount {
+	exact, _ := new(big.Rat).SetString(strings.Replace(text, ",", ".", 1))
+	if exact.Sign() == 0 { // Scientific notation rounds no other number to 0.
+		return "0", nil
+	} else if len(match[1])-exponent < decimalCount {
 		return "", fmt.Errorf("%.40q can have lost digits to its exponent; export the column as plain numbers", text)
 	}
-	exact, _ := new(big.Rat).SetString(strings.Replace(text, ",", ".", 1))
 	return exact.FloatString(min(len(match[1])-exponent, maxFractionDigits)), nil
 }
 
