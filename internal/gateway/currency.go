@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/pos"
-	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
 func (s *importState) addCurrencyDays(currencies []string, days daySet) {
@@ -40,7 +40,7 @@ func (e *engine) notePostedCurrency(line *pos.Line) {
 // listUnconfirmedCurrencyDays returns the days whose amounts may not be added to those of other stores.
 func (e *engine) listUnconfirmedCurrencyDays() (days daySet) {
 	for currency, named := range e.state.CurrencyDays {
-		if e.catalog.Currency == "" || !mapping.CanBeSameCurrency(currency, e.catalog.Currency) {
+		if e.catalog.Currency == "" || !chain.CanBeSameCurrency(currency, e.catalog.Currency) {
 			days.addAll(named)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
-	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 	"github.com/storesum/storesum/internal/txlog"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -159,7 +159,7 @@ func (e *engine) selectRepeated(
 	if transaction.HasDerivedID { // Two mappings can derive different ids, so only within a minute do those count.
 		copies = slices.DeleteFunc(copies, func(other *link.Record) bool {
 			isSameSecond := other.Time == added.Time && added.Time%secondsPerMinute != 0
-			return !isSameSecond && !receipt.CanBeRespelledID(other.ID, added.ID) && !hasSameShopperAndLines(other)
+			return !isSameSecond && !receiptid.CanBeRespelledID(other.ID, added.ID) && !hasSameShopperAndLines(other)
 		})
 	}
 	hasOtherShopper := func(other *link.Record) bool {
@@ -174,7 +174,7 @@ func (e *engine) selectRepeated(
 	}
 	for _, other := range copies {
 		hasOtherNumber := (added.IsWatched || added.HasDerivedID) &&
-			receipt.ParseID(other.ID).Number != receipt.ParseID(added.ID).Number
+			receiptid.ParseID(other.ID).Number != receiptid.ParseID(added.ID).Number
 		if hasSameShopperAndLines(other) && !hasOtherNumber {
 			return other, nil
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
-	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // minDatedIDCount is the number of ids from which their dates cannot be consecutive receipt numbers.
@@ -20,7 +20,7 @@ const minDatedIDCount = 10
 
 const decimalDigits = "0123456789"
 
-var idDateLayouts = [...]string{receipt.IDDateLayout, "02012006", "01022006"}
+var idDateLayouts = [...]string{receiptid.IDDateLayout, "02012006", "01022006"}
 
 // dateField locates a date within an id.
 type dateField struct {
@@ -53,7 +53,7 @@ type dateSchemes map[idScheme]dateScheme
 func (s dateSchemes) addID(origin originSet, id string, day cell.Day) {
 	key := idScheme{origin, len(id)}
 	scheme := s[key]
-	for index := 0; scheme.idCount == 0 && index+len(receipt.IDDateLayout) <= len(id); index++ {
+	for index := 0; scheme.idCount == 0 && index+len(receiptid.IDDateLayout) <= len(id); index++ {
 		for _, layout := range idDateLayouts {
 			if strings.Trim(id[index:index+len(layout)], decimalDigits) == "" {
 				scheme.fields = append(scheme.fields, dateField{index: index, layout: layout})
@@ -141,7 +141,7 @@ func (e *engine) findDates(day cell.Day, origin originSet, id string) (dates []c
 
 // listDerivedDates returns the date that id has between hyphens, as a mapping writes it, or nil.
 func listDerivedDates(id string) []cell.Day {
-	if date, hasDate := receipt.ParseID(id).GetDay(); hasDate {
+	if date, hasDate := receiptid.ParseID(id).GetDay(); hasDate {
 		return []cell.Day{date}
 	}
 	return nil

@@ -10,8 +10,7 @@ import (
 
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
-	"github.com/storesum/storesum/internal/importer/mapping"
-	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // markSplitReceipt gives line, if it is a watcher's, the ids under which it and its original are or will be saved.
@@ -29,17 +28,17 @@ func (e *engine) markSplitReceipt(line *pos.Line) (err error) {
 	isSameReceipt := func(r *link.Record) bool {
 		return r.Kind == link.KindSale || e.shoppers.hasSameContent(r, e.shoppers.hashTransaction(line.Transaction))
 	}
-	switch baseID := mapping.GetBaseID(line.ID); {
+	switch baseID := receiptid.GetBaseID(line.ID); {
 	case baseID == "":
 	case !line.StartsReceipt:
-		if mapping.GetBaseID(baseID) != "" && isSaved(baseID+mapping.SplitMark, hasSameTime) {
-			line.ID = baseID + mapping.SplitMark + strings.TrimPrefix(line.ID, baseID)
+		if receiptid.GetBaseID(baseID) != "" && isSaved(baseID+receiptid.SplitMark, hasSameTime) {
+			line.ID = baseID + receiptid.SplitMark + strings.TrimPrefix(line.ID, baseID)
 		}
-	case isSaved(line.ID+mapping.SplitMark, nil), isSaved(baseID, hasSameTime) && !isSaved(line.ID, isSameReceipt):
-		line.ID += mapping.SplitMark
+	case isSaved(line.ID+receiptid.SplitMark, nil), isSaved(baseID, hasSameTime) && !isSaved(line.ID, isSameReceipt):
+		line.ID += receiptid.SplitMark
 	}
-	if mapping.GetBaseID(line.OriginalID) != "" && isSaved(line.OriginalID+mapping.SplitMark, nil) {
-		line.OriginalID += mapping.SplitMark
+	if receiptid.GetBaseID(line.OriginalID) != "" && isSaved(line.OriginalID+receiptid.SplitMark, nil) {
+		line.OriginalID += receiptid.SplitMark
 	}
 	return err
 }
@@ -51,7 +50,7 @@ func (e *engine) checkVoidOfSplitReceipt(void *link.Record) error {
 	if !void.IsWatched || void.SuffixBytes > 0 || void.Kind != link.KindVoid {
 		return nil
 	}
-	split, err := e.links.FindOriginal(receipt.FormatPartID(void.OriginalID, 1))
+	split, err := e.links.FindOriginal(receiptid.FormatPartID(void.OriginalID, 1))
 	if split == nil {
 		return err
 	}

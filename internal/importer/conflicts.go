@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // The remedies of a conflict with a recorded receipt.
@@ -49,7 +50,7 @@ func (p *importPlan) hasOtherOriginal(e *receipt.Entry, recorded *recordedReceip
 		func(linked receipt.Transaction) bool {
 			for index, id := range recorded.originalIDs {
 				if recorded.parts[index].AmountCents == linked.AmountCents && id != "" &&
-					(receipt.CanBeSameID(id, linked.OriginalID) || id == p.translateOriginalID(linked.OriginalID)) {
+					(receiptid.CanBeSameID(id, linked.OriginalID) || id == p.translateOriginalID(linked.OriginalID)) {
 					return false
 				}
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // removeCopies keeps the first entry with each id. If the copies of a receipt differ, or one is invalid or has no item
@@ -52,11 +53,11 @@ func (i *Import) removeCopiesWithoutSeconds() {
 	if i.Mapping.ReceiptScope != mapping.ScopeTime {
 		return
 	}
-	getKey := func(e *receipt.Entry) receipt.Key {
-		key := receipt.ParseID(e.ID)
-		return receipt.Key{Lane: key.Lane, Number: key.Number}
+	getKey := func(e *receipt.Entry) receiptid.Key {
+		key := receiptid.ParseID(e.ID)
+		return receiptid.Key{Lane: key.Lane, Number: key.Number}
 	}
-	hasWholeMinuteEntry, exactEntries := map[int64]bool{}, map[receipt.Key][]*receipt.Entry{}
+	hasWholeMinuteEntry, exactEntries := map[int64]bool{}, map[receiptid.Key][]*receipt.Entry{}
 	for _, e := range i.entries {
 		if mapping.IsWholeMinute(e.Time) {
 			hasWholeMinuteEntry[e.Time.Unix()/mapping.SecondsPerMinute] = true

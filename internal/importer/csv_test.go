@@ -89,20 +89,6 @@ func TestOriginalTimeIsConvertedToTheStoresDate(t *testing.T) {
 	checkDescription(t, "void", readSample("cases/linked.yaml")+"time_zone: UTC", content, "original_id:1-20270104-1,")
 }
 
-func TestNormalizeNumber(t *testing.T) {
-	for _, spelling := range []string{"1001", "001001", "1001.0", "1001,00", "1,001", "'1001", `="01001"`,
-		"1.001e+03"} {
-		if actual := mapping.NormalizeNumber(spelling); actual != "1001" {
-			t.Errorf("normalizeNumber(%q) = %q, expected 1001", spelling, actual)
-		}
-	}
-	for _, id := range []string{"", "0", "1.001", "1001.5", "A001", "1.5e+00", "12e5"} {
-		if actual := mapping.NormalizeNumber(id); actual != id {
-			t.Errorf("normalizeNumber(%q) = %q, expected no change", id, actual)
-		}
-	}
-}
-
 func TestCurrencies(t *testing.T) {
 	catalog := *testCatalog
 	catalog.Currency = ""

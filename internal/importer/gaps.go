@@ -21,6 +21,7 @@ import (
 	"github.com/storesum/storesum/internal/importer/dayreport"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 const (
@@ -92,7 +93,7 @@ func (p *importPlan) findOriginalDay(id string) cell.Day {
 	if recorded := p.recorded.byID[cmp.Or(p.translateOriginalID(id), id)]; recorded != nil {
 		return p.GetBusinessDay(recorded.time)
 	}
-	day, _ := receipt.ParseID(id).GetDay()
+	day, _ := receiptid.ParseID(id).GetDay()
 	return cmp.Or(p.getEntryDays()[id], day)
 }
 

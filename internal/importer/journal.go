@@ -14,6 +14,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // JournalReceipt is one receipt of a Journal.
@@ -218,7 +219,7 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 		// A watcher keeps the fingerprint by which it recognizes the repeat for only a few days longer.
 		added.isTentative = added.isTentative && added.Time.After(now.AddDate(0, 0, -3*i.Catalog.CorrectionWindowDays))
 		slices.SortFunc(added.records, func(a, b journalRecord) int { return a.start - b.start })
-		added.Lane = cmp.Or(added.records[0].Lane, receipt.ParseID(added.ID).Lane)
+		added.Lane = cmp.Or(added.records[0].Lane, receiptid.ParseID(added.ID).Lane)
 		receipts = append(receipts, added)
 	}
 	for _, e := range slices.Concat(i.entries, i.conflictingLines, i.emptyEntries) {
@@ -230,7 +231,7 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 			}
 		}
 		if e.IsReceipt() {
-			added.Number = receipt.ParseID(e.ID).Number
+			added.Number = receiptid.ParseID(e.ID).Number
 			added.IsPredecessor, added.categoryHash = e.IsPredecessor, i.Index.GetCategoryHash()
 		}
 		addReceipt(added, e.FileLines)

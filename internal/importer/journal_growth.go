@@ -3,7 +3,7 @@ package importer
 import (
 	"slices"
 
-	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // These functions decide which receipts of a journal can get more rows.
@@ -26,7 +26,7 @@ func markGrowingReceipts(receipts []JournalReceipt, isLegacy bool) {
 		}
 		lane := current.Lane
 		if isLegacy {
-			lane = receipt.ParseID(current.ID).Lane
+			lane = receiptid.ParseID(current.ID).Lane
 		}
 		previous := lastByLane[lane]
 		lastByLane[lane], lastStart = current, current.records[0].start

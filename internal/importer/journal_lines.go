@@ -13,6 +13,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // MarkDerivedID returns line, a JSON object of a JournalReceipt, with the statement that a mapping has derived its id.
@@ -23,7 +24,7 @@ func MarkDerivedID(line []byte) []byte { return slices.Concat([]byte(`{"derived_
 func (r *JournalReceipt) MarkLines() [][]byte {
 	lines := slices.Clone(r.Lines)
 	for index := 0; index < len(lines) && r.Number != ""; index++ {
-		if index == 0 && mapping.GetBaseID(r.ID) != "" { // It would pass for a later part of another receipt.
+		if index == 0 && receiptid.GetBaseID(r.ID) != "" { // It would pass for a later part of another receipt.
 			lines[index] = slices.Concat([]byte(`{"starts_receipt":true,`), lines[index][1:])
 		}
 		lines[index] = slices.Concat([]byte(`{"category_hash":"`+r.categoryHash+`",`), lines[index][1:])

@@ -11,6 +11,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/importer/csvfile"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 var ledgerSeedCount = flag.Int("ledger-seed-count", 40, "the seeds of each format in the tests that call runLedgers")
@@ -109,9 +110,9 @@ func (l *ledgerRun) runImport(mappingText string, files []string) *Report {
 func (l *ledgerRun) checkDays() []string {
 	gapDates, expected, netCents := l.listGapDates(), map[string][]string{}, int64(0)
 	for _, r := range l.exported {
-		originalKey := receipt.Key{}
+		originalKey := receiptid.Key{}
 		if r.original != nil && l.hasLinks() {
-			originalKey = receipt.ParseID(r.original.formatID())
+			originalKey = receiptid.ParseID(r.original.formatID())
 		}
 		expected[r.date] = append(expected[r.date],
 			fmt.Sprintln(r.time.Unix(), r.kind, len(r.amounts), r.sumAmounts(), originalKey.Lane, originalKey.Number))
@@ -124,7 +125,7 @@ func (l *ledgerRun) checkDays() []string {
 	for _, date := range []string{"2027-01-02", "2027-01-03", "2027-01-04", "2027-01-05", "2027-01-06"} {
 		var actual []string
 		for _, t := range must(l.gateway.ListTransactions(l.Context(), []string{date})) {
-			originalKey := receipt.ParseID(*t.OriginalID) // Its date depends on the mapping.
+			originalKey := receiptid.ParseID(*t.OriginalID) // Its date depends on the mapping.
 			actual = append(actual,
 				fmt.Sprintln(t.Time.Unix(), t.Type, t.Units, t.AmountCents, originalKey.Lane, originalKey.Number))
 		}

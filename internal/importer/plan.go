@@ -15,6 +15,7 @@ import (
 	"github.com/storesum/storesum/internal/importer/dayreport"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // importPlan divides the entries of an import by what the gateway has.
@@ -59,7 +60,7 @@ func (i *Import) buildPlan(set *recordedSet, skipsIDCheck bool) (*importPlan, er
 	// A time in an id can have lost its seconds. A single such receipt among exact ones can also be another receipt.
 	ambiguousReceipts := selectEntries(entries, func(e *receipt.Entry) bool {
 		r := matches[e.ID]
-		return r != nil && r.time.Unix() != e.Time.Unix() && !e.LacksSeconds && receipt.ParseID(e.ID).TimeOfDay != ""
+		return r != nil && r.time.Unix() != e.Time.Unix() && !e.LacksSeconds && receiptid.ParseID(e.ID).TimeOfDay != ""
 	})
 	if len(ambiguousReceipts) == 1 && set.hasSeconds {
 		similar[ambiguousReceipts[0]] = matches[ambiguousReceipts[0].ID]
@@ -96,20 +97,20 @@ func (i *Import) buildPlan(set *recordedSet, skipsIDCheck bool) (*importPlan, er
 // skipsIDCheck it rejects them, since the gateway can have such a receipt under either id.
 func (p *importPlan) markSplitReceipts(skipsIDCheck bool) {
 	splits := selectEntries(p.unsent, func(e *receipt.Entry) bool {
-		return e.IsReceipt() && e.RecordedPartCount == 0 && mapping.GetBaseID(e.ID) != "" && p.gatewayIDs[e.ID] == ""
+		return e.IsReceipt() && e.RecordedPartCount == 0 && receiptid.GetBaseID(e.ID) != "" && p.gatewayIDs[e.ID] == ""
 	})
 	times := map[string]time.Time{}
 	for index := 0; index < len(p.unsent) && len(splits) > 0; index++ {
 		times[p.unsent[index].ID] = p.unsent[index].Time
 	}
 	for _, e := range splits {
-		base := p.recorded.byID[mapping.GetBaseID(e.ID)]
-		if times[mapping.GetBaseID(e.ID)].Equal(e.Time) || base != nil && base.time.Unix() == e.Time.Unix() {
-			p.gatewayIDs[e.ID] = e.ID + mapping.SplitMark
+		base := p.recorded.byID[receiptid.GetBaseID(e.ID)]
+		if times[receiptid.GetBaseID(e.ID)].Equal(e.Time) || base != nil && base.time.Unix() == e.Time.Unix() {
+			p.gatewayIDs[e.ID] = e.ID + receiptid.SplitMark
 		}
 		if skipsIDCheck && p.gatewayIDs[e.ID] != "" {
 			p.allRejections = append(p.allRejections, e.BuildRecord(receipt.CodeConflict, fmt.Sprintf(
-				"the receipt has the id and time of a part of %q; import it without --no-id-check", mapping.GetBaseID(e.ID))))
+				"the receipt has the id and time of a part of %q; import it without --no-id-check", receiptid.GetBaseID(e.ID))))
 		}
 	}
 	p.unsent = slices.DeleteFunc(p.unsent, func(e *receipt.Entry) bool { return skipsIDCheck && p.gatewayIDs[e.ID] != "" })
@@ -121,8 +122,8 @@ func selectEntries(entries []*receipt.Entry, isSelected func(*receipt.Entry) boo
 
 // assignFreeID adds the time of day to the id of e, if the import shows that holder is another receipt.
 func (p *importPlan) assignFreeID(e *receipt.Entry, holder *recordedReceipt) bool {
-	key := receipt.ParseID(e.ID)
-	key.TimeOfDay = e.Time.Format(receipt.TimeOfDayLayout)
+	key := receiptid.ParseID(e.ID)
+	key.TimeOfDay = e.Time.Format(receiptid.TimeOfDayLayout)
 	isFree := holder.isMatched && key.Date != "" && p.recorded.byID[key.FormatID()] == nil
 	if isFree {
 		p.gatewayIDs[e.ID] = key.FormatID()
@@ -196,7 +197,7 @@ func (p *importPlan) newHalfFinder() func(e *receipt.Entry) string {
 			if void.Kind != mapping.KindVoid || !e.Source.HasCalendarDates || getTime(void.OriginalID).IsZero() {
 				continue
 			}
-			for _, id := range receipt.ListHalfIDs(void.OriginalID) {
+			for _, id := range receiptid.ListHalfIDs(void.OriginalID) {
 				if !isVoided[id] && getTime(id).Sub(getTime(void.OriginalID)).Abs() <= csvfile.MaxInterruptedDuration {
 					return id
 				}
@@ -213,7 +214,7 @@ func (p *importPlan) findSplitID(e *receipt.Entry) string {
 			continue
 		}
 		originalID := p.translateOriginalID(void.OriginalID)
-		id, original := receipt.FormatPartID(originalID, 1), p.recorded.byID[originalID]
+		id, original := receiptid.FormatPartID(originalID, 1), p.recorded.byID[originalID]
 		split := p.recorded.byID[id]
 		if split == nil || split.id != id || original != nil && !original.time.Equal(split.time) {
 			continue
@@ -233,7 +234,7 @@ func (p *importPlan) translateOriginalID(id string) string {
 	if translated := p.gatewayIDs[id]; translated != "" || id == "" {
 		return translated
 	}
-	key, holder := receipt.ParseID(id), p.recorded.byID[id]
+	key, holder := receiptid.ParseID(id), p.recorded.byID[id]
 	day, hasDay := key.GetDay()
 	if !hasDay || p.Mapping.Columns[mapping.ColumnKeys[mapping.ColumnBusinessDate]] == "" ||
 		holder != nil && p.GetBusinessDay(holder.time) == day {
@@ -257,7 +258,8 @@ func (p *importPlan) getGatewayIDs(e *receipt.Entry, index int) (id, originalID 
 	if !e.IsReceipt() {
 		return e.ID, e.Parts[index].OriginalID
 	}
-	return receipt.FormatPartID(cmp.Or(p.gatewayIDs[e.ID], e.ID), index), p.translateOriginalID(e.Parts[index].OriginalID)
+	id = receiptid.FormatPartID(cmp.Or(p.gatewayIDs[e.ID], e.ID), index)
+	return id, p.translateOriginalID(e.Parts[index].OriginalID)
 }
 
 // translateIDs returns e, or a copy whose transactions have the gateway's ids.

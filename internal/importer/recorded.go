@@ -12,12 +12,13 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // recordedReceipt is a receipt that the gateway has.
 type recordedReceipt struct {
 	id    string
-	key   receipt.Key
+	key   receiptid.Key
 	time  time.Time
 	parts []receipt.PartTotal
 	// originalIDs has the link of each part.
@@ -54,9 +55,9 @@ func joinParts(transactions []client.RecordedTransaction) (receipts []*recordedR
 	})
 	byID := make(map[string]*recordedReceipt, len(transactions))
 	for _, t := range transactions {
-		recorded := byID[mapping.GetBaseID(t.ID)]
+		recorded := byID[receiptid.GetBaseID(t.ID)]
 		if recorded == nil || t.Type == client.TypeSale || // Only the first part is a sale.
-			t.ID != receipt.FormatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
+			t.ID != receiptid.FormatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
 			recorded = &recordedReceipt{id: t.ID, time: t.Time, isLive: !t.HasDerivedID}
 			byID[t.ID] = recorded
 			receipts = append(receipts, recorded)
@@ -76,9 +77,9 @@ func newRecordedSet(transactions []client.RecordedTransaction) *recordedSet {
 		byNumber: map[numberDay][]*recordedReceipt{}, hasExactNumber: map[cell.Day]bool{},
 	}
 	for _, r := range joinParts(transactions) {
-		r.key, set.byID[r.id] = receipt.ParseID(r.id), r
+		r.key, set.byID[r.id] = receiptid.ParseID(r.id), r
 		set.indexReceipt(r)
-		if strings.ContainsAny(r.id, mapping.RespellingCharacters) {
+		if strings.ContainsAny(r.id, receiptid.RespellingCharacters) {
 			set.byID[r.key.FormatID()] = cmp.Or(set.byID[r.key.FormatID()], r)
 		}
 	}
@@ -141,7 +142,7 @@ func (i *Import) listRelevantDates(entries []*receipt.Entry) []string {
 			if p.OriginalID == "" {
 				continue
 			}
-			if day, hasDay := receipt.ParseID(p.OriginalID).GetDay(); hasDay {
+			if day, hasDay := receiptid.ParseID(p.OriginalID).GetDay(); hasDay {
 				days[day-1], days[day], days[day+1] = true, true, true
 			}
 		}
@@ -173,10 +174,10 @@ func (r *recordedReceipt) hasTotals(totals []receipt.PartTotal) bool {
 // isSameSecond is set, one of the times may have lost its seconds.
 func (s *recordedSet) findRenamed(e *receipt.Entry, isSameSecond bool) (found *recordedReceipt) {
 	for _, r := range s.listUnmatched(e.Time) {
-		key := receipt.ParseID(e.ID)
+		key := receiptid.ParseID(e.ID)
 		// A number that is a whole id can itself look like a lane and a date.
 		isSameNumber := key.Number == r.id || r.key.Number == e.ID ||
-			key.Number == r.key.Number && receipt.CanBeSameLane(key.Lane, r.key.Lane)
+			key.Number == r.key.Number && receiptid.CanBeSameLane(key.Lane, r.key.Lane)
 		if !isSameNumber || isSameSecond && r.time.Unix() != e.Time.Unix() {
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 const (
@@ -34,13 +35,13 @@ type mappingChange struct {
 }
 
 // listChanges returns each change of the lane, time zone or date order that would make e an unmatched receipt.
-func (s *recordedSet) listChanges(e *receipt.Entry, key receipt.Key) map[mappingChange]*recordedReceipt {
+func (s *recordedSet) listChanges(e *receipt.Entry, key receiptid.Key) map[mappingChange]*recordedReceipt {
 	changes := map[mappingChange]*recordedReceipt{}
 	for _, instant := range e.ListPossibleTimes() {
 		for _, r := range s.listByNumber(key.Number, instant) {
 			shift := r.time.Sub(e.Time).Round(zoneStep)
 			if !r.isMatched && r.time.Sub(instant).Abs() <= maxZoneShift && mapping.CanBeSameTime(r.time, e.Time.Add(shift)) &&
-				(shift == 0 || receipt.CanBeSameLane(key.Lane, r.key.Lane)) {
+				(shift == 0 || receiptid.CanBeSameLane(key.Lane, r.key.Lane)) {
 				changes[mappingChange{key.Lane, r.key.Lane, shift}] = r
 			}
 		}
@@ -57,7 +58,7 @@ func (s *recordedSet) addEvidentChanges(entries []*receipt.Entry, isEvident map[
 	}
 	evidences := map[mappingChange]evidence{}
 	for index, e := range entries {
-		for change, r := range s.listChanges(e, receipt.ParseID(e.ID)) {
+		for change, r := range s.listChanges(e, receiptid.ParseID(e.ID)) {
 			if isEvident[change] || !r.hasTotals(e.ListTotals()) {
 				continue
 			}
@@ -85,7 +86,7 @@ func (s *recordedSet) findSimilar(newEntries []*receipt.Entry) map[*receipt.Entr
 	similar, isEvident := map[*receipt.Entry]*recordedReceipt{}, map[mappingChange]bool{}
 	newCounts := map[laneSecond]int{}
 	for _, e := range newEntries {
-		newCounts[laneSecond{receipt.ParseID(e.ID).Lane, e.Time.Unix()}]++
+		newCounts[laneSecond{receiptid.ParseID(e.ID).Lane, e.Time.Unix()}]++
 	}
 	for _, entries := range groupByLaneDay(newEntries) {
 		s.addEvidentChanges(entries, isEvident)
@@ -93,7 +94,7 @@ func (s *recordedSet) findSimilar(newEntries []*receipt.Entry) map[*receipt.Entr
 	// A whole minute can be a time without seconds, so it counts only in a lane's day that is renumbered.
 	wholeMinuteCopies, isRenumberedDay := map[*receipt.Entry]*recordedReceipt{}, map[receipt.LaneDay]bool{}
 	for _, e := range newEntries {
-		key := receipt.ParseID(e.ID)
+		key := receiptid.ParseID(e.ID)
 		for change, r := range s.listChanges(e, key) {
 			// Under another lane, only the totals distinguish a repeat from that lane's own receipt.
 			if isEvident[change] && (change.shift != 0 || r.hasTotals(e.ListTotals())) {

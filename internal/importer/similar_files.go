@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // fileCopy is a receipt of another file of the import.
@@ -26,7 +27,7 @@ func (i *Import) findFileCopies() map[*receipt.Entry]fileCopy {
 		nil,
 	), map[*recordedReceipt]*receipt.Entry{}, map[*receipt.Entry]*recordedReceipt{}
 	for _, e := range selectEntries(i.entries, (*receipt.Entry).IsReceipt) {
-		r := &recordedReceipt{id: e.ID, key: receipt.ParseID(e.ID), time: e.Time, parts: e.ListTotals()}
+		r := &recordedReceipt{id: e.ID, key: receiptid.ParseID(e.ID), time: e.Time, parts: e.ListTotals()}
 		entriesByReceipt[r], receipts[e] = e, r
 		set.indexReceipt(r)
 	}
@@ -54,7 +55,7 @@ func (i *Import) findFileCopies() map[*receipt.Entry]fileCopy {
 func keepSameLaneCopies(similar map[*receipt.Entry]*recordedReceipt) bool {
 	amounts := map[int64]bool{}
 	for e, r := range similar {
-		if !receipt.CanBeSameLane(receipt.ParseID(e.ID).Lane, r.key.Lane) {
+		if !receiptid.CanBeSameLane(receiptid.ParseID(e.ID).Lane, r.key.Lane) {
 			delete(similar, e)
 		} else if r.hasTotals(e.ListTotals()) {
 			amounts[r.parts[0].AmountCents] = true

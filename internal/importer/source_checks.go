@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
 )
@@ -83,7 +84,7 @@ func checkOneCurrency(sources []*receipt.Source) error {
 	marks := slices.Sorted(maps.Keys(paths))
 	for index, mark := range marks {
 		for _, other := range marks[:index] {
-			if !mapping.CanBeSameCurrency(mark, other) {
+			if !chain.CanBeSameCurrency(mark, other) {
 				return fmt.Errorf("%s has amounts in %.20s, and %s in %.20s; convert them, or set currency in the "+
 					"mapping to reject the receipts in other currencies", paths[other], other, paths[mark], mark)
 			}

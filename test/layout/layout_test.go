@@ -15,7 +15,8 @@ func TestTiersDoNotImportEachOtherOrTools(t *testing.T) {
 	sharedRule := []string{"gateway", "aggregator", "operator", "tools"}
 	forbiddenByTree := map[string][]string{
 		"aggregator": {"gateway", "importer", "tools"},
-		"gateway":    {"aggregator", "operator", "tools"},
+		"gateway":    {"aggregator", "importer", "operator", "tools"},
+		"receiptid":  {"gateway", "aggregator", "importer", "operator", "tools"},
 		"importer":   {"aggregator", "operator", "tools"},
 		"operator":   {"gateway", "tools"},
 		"cell":       sharedRule,

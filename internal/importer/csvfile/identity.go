@@ -10,6 +10,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // rowIdentity is what a row says about its receipt. If err is set, the fields that were unreadable are zero.
@@ -42,7 +43,7 @@ func (r *csvReader) getIdentity() *rowIdentity {
 	if identity.err == nil {
 		key := receipt.NewKey(r.Mapping.ReceiptScope, lane, day, number)
 		if r.Mapping.ReceiptScope == mapping.ScopeTime {
-			key.TimeOfDay = identity.time.Format(receipt.TimeOfDayLayout)
+			key.TimeOfDay = identity.time.Format(receiptid.TimeOfDayLayout)
 		}
 		identity.id = key.FormatID()
 	}
@@ -67,7 +68,7 @@ func (r *csvReader) parseNumber(c mapping.Column) (string, error) {
 	if err := receipt.CheckNotRounded(r.names[c], r.fields[c]); err != nil {
 		return "", err
 	}
-	return mapping.NormalizeNumber(r.fields[c]), nil
+	return receiptid.NormalizeNumber(r.fields[c]), nil
 }
 
 // parseTime sets the times of identity, and returns the date for its id.

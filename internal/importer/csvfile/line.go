@@ -17,6 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/poslog"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // addLine adds the content of the current row to its receipt.
@@ -55,7 +56,7 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 		}
 		// A till can give an item's number to the rows of its discount, its tax and its reversal.
 		parsed, _ := r.parseType()
-		number := mapping.NormalizeNumber(r.fields[mapping.ColumnLine])
+		number := receiptid.NormalizeNumber(r.fields[mapping.ColumnLine])
 		row := numberedRow{
 			seed: parsed.NumberingSeed, isPossiblyRounded: receipt.IsPossiblyRounded(number), isCounted: line.IsCounted(),
 		}

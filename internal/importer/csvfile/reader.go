@@ -16,6 +16,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // csvReader reads one line-item CSV file.
@@ -112,7 +113,7 @@ func Read(s *receipt.Source) (err error) {
 
 func (r *csvReader) addJournalRow(row receipt.Row) {
 	if r.IsJournal {
-		row.Lane = strings.Clone(mapping.NormalizeNumber(row.Lane))
+		row.Lane = strings.Clone(receiptid.NormalizeNumber(row.Lane))
 		r.Rows = append(r.Rows, row)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // The keys of Totals, which are the fields of a day close.
@@ -51,7 +51,7 @@ func ListVoided(transactions []client.RecordedTransaction) (voided []Voided) {
 	returns := map[string][]client.RecordedTransaction{}
 	for index, t := range transactions {
 		voidTime := voidTimes[t.ID]
-		if baseID := mapping.GetBaseID(t.ID); times[baseID].Unix() == t.Time.Unix() {
+		if baseID := receiptid.GetBaseID(t.ID); times[baseID].Unix() == t.Time.Unix() {
 			voidTime = voidTimes[baseID] // A void of ID also voids its parts ID/2, ID/3 and so on.
 		}
 		if t.Type != client.TypeVoid && !voidTime.IsZero() {

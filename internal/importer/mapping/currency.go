@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/currency"
+
+	"github.com/storesum/storesum/internal/chain"
 )
 
 // currencyMarks maps each mark that an amount can have to its ISO 4217 code, as for CAD, CA$ and $CAD, or to itself if
@@ -16,7 +18,7 @@ var currencyMarks = sync.OnceValue(func() map[string]string {
 	marks := map[string]string{"US": "USD", "C$": "CAD", "S$": "SGD"}
 	for units := currency.Query(); units.Next(); {
 		code := units.Unit().String()
-		symbol := getCurrencySymbol(code)
+		symbol := chain.GetCurrencySymbol(code)
 		for _, mark := range []string{code, code + symbol, symbol + code, fmt.Sprint(currency.Symbol(units.Unit()))} {
 			marks[mark] = code
 		}
@@ -56,18 +58,4 @@ func ParseCurrency(field string) string {
 // isCurrencySymbol excludes the cent sign, which marks minor units.
 func isCurrencySymbol(character rune) bool {
 	return unicode.Is(unicode.Sc, character) && character != '¢'
-}
-
-// getCurrencySymbol returns the symbol of an ISO 4217 code, and any other mark unchanged.
-func getCurrencySymbol(mark string) string {
-	unit, err := currency.ParseISO(mark)
-	if err != nil {
-		return mark
-	}
-	return fmt.Sprint(currency.NarrowSymbol(unit))
-}
-
-// CanBeSameCurrency compares two values of currencyMarks.
-func CanBeSameCurrency(a, b string) bool {
-	return a == b || getCurrencySymbol(a) == b || getCurrencySymbol(b) == a
 }

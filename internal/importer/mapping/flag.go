@@ -3,6 +3,8 @@ package mapping
 import (
 	"slices"
 	"strings"
+
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 var flagValues = map[string]bool{
@@ -14,7 +16,7 @@ func ParseFlagValue(text string) (isSet, isKnown bool) {
 	if text == "" {
 		return false, true
 	}
-	isSet, isKnown = flagValues[NormalizeNumber(strings.ToLower(text))]
+	isSet, isKnown = flagValues[receiptid.NormalizeNumber(strings.ToLower(text))]
 	return isSet, isKnown
 }
 

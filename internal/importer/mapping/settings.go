@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // MaxLineItemCount bounds the line items of one import, which are held in memory to be grouped and sorted.
@@ -100,7 +101,7 @@ func (s *Settings) buildAliases() error {
 	return nil
 }
 
-func NormalizeCode(value string) string { return NormalizeNumber(NormalizeName(value)) }
+func NormalizeCode(value string) string { return receiptid.NormalizeNumber(NormalizeName(value)) }
 
 // ResolveCategory returns the category id of the first of values that has one, or else the last of values.
 func (s *Settings) ResolveCategory(values ...string) string {

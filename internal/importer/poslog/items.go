@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isReturn bool) error {
@@ -46,7 +47,7 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 
 // resolveItem prefers the item's own id, then its hierarchy levels from the last to the first.
 func (c *posLogConverter) resolveItem(item *posLogItem) string {
-	values := []string{"item/" + mapping.NormalizeNumber(strings.TrimSpace(item.ItemID))}
+	values := []string{"item/" + receiptid.NormalizeNumber(strings.TrimSpace(item.ItemID))}
 	for _, level := range slices.Backward(item.MerchandiseHierarchy) {
 		if !strings.EqualFold(level.ID, "Tax") && !strings.EqualFold(level.Level, "Tax") { // That level holds a rate.
 			values = append(values, level.Text)

@@ -17,6 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // Entry is one valid receipt or JSON line. It is recorded whole or not at all.
@@ -236,7 +237,9 @@ func (e *Entry) ListPossibleTimes() []time.Time {
 	return times
 }
 
-func (e *Entry) GetLaneDay() LaneDay { return LaneDay{ParseID(e.ID).Lane, cell.GetDay(e.Time)} }
+func (e *Entry) GetLaneDay() LaneDay {
+	return LaneDay{receiptid.ParseID(e.ID).Lane, cell.GetDay(e.Time)}
+}
 
 type LaneDay struct {
 	lane string

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 const (
@@ -45,7 +46,7 @@ func (e *Entry) BuildRecord(code, message string) RejectedRecord {
 		LacksOriginal: e.LacksOriginal,
 	}
 	if e.Time.IsZero() {
-		if date, hasDate := ParseID(e.ID).GetDay(); hasDate {
+		if date, hasDate := receiptid.ParseID(e.ID).GetDay(); hasDate {
 			r.Date = date
 		}
 		return r

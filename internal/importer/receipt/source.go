@@ -17,6 +17,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/importer/dayreport"
 	"github.com/storesum/storesum/internal/importer/mapping"
 )
@@ -156,7 +157,7 @@ func (s *Source) CheckCurrency(mark string) error {
 	}
 	isAllowed, isNoted := s.Currencies[mark]
 	if !isNoted {
-		isAllowed = s.Currency == "" || mapping.CanBeSameCurrency(mark, s.Currency)
+		isAllowed = s.Currency == "" || chain.CanBeSameCurrency(mark, s.Currency)
 		s.Currencies[strings.Clone(mark)] = isAllowed
 	}
 	if !isAllowed {

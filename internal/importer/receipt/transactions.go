@@ -9,6 +9,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 // receiptSide holds the sold or the returned part of a receipt. On both, an item has a positive amount.
@@ -48,7 +49,7 @@ func (r *Receipt) buildTransactions(discountSign string) ([]client.Transaction, 
 		if index < 0 {
 			index = len(transactions)
 			transactions = append(transactions, client.Transaction{
-				ID: FormatPartID(r.ID, index), Type: transactionType, OriginalID: originalID,
+				ID: receiptid.FormatPartID(r.ID, index), Type: transactionType, OriginalID: originalID,
 				Time: r.Time, Shopper: r.Shopper,
 			})
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/storesum/storesum/internal/importer/csvfile"
 	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/receipt"
+	"github.com/storesum/storesum/internal/receiptid"
 )
 
 const (
@@ -98,7 +99,7 @@ func (w *Watcher) compareReceipt(r *importer.JournalReceipt, current fingerprint
 
 // findDated returns the saved receipt with id, or nil if there is none or id has no date.
 func (w *Watcher) findDated(id string) *fingerprint {
-	key, idHash := receipt.ParseID(id), w.hashSecret([]byte(id))
+	key, idHash := receiptid.ParseID(id), w.hashSecret([]byte(id))
 	day, hasDay := key.GetDay()
 	if !hasDay {
 		return nil
@@ -114,7 +115,7 @@ func (w *Watcher) findDated(id string) *fingerprint {
 // listUnvoidedHalves returns both halves of each receipt whose rows may cross midnight, and of which r voids only one.
 func (w *Watcher) listUnvoidedHalves(r *importer.JournalReceipt) (halves []fingerprint) {
 	for _, id := range r.HalvableIDs {
-		for _, halfID := range receipt.ListHalfIDs(id) {
+		for _, halfID := range receiptid.ListHalfIDs(id) {
 			voided, half := w.findDated(id), w.findDated(halfID)
 			if voided != nil && half != nil && !slices.Contains(r.HalvableIDs, halfID) &&
 				half.getTime().Sub(voided.getTime()).Abs() <= csvfile.MaxInterruptedDuration {
@@ -132,7 +133,7 @@ func (w *Watcher) listRenamedOriginals(r *importer.JournalReceipt) (originals []
 		return nil
 	}
 	for _, id := range slices.Compact(slices.Clone(r.OriginalIDs)) {
-		key, idHash := receipt.ParseID(id), w.hashSecret([]byte(id))
+		key, idHash := receiptid.ParseID(id), w.hashSecret([]byte(id))
 		searched := period{r.Time.AddDate(0, 0, -w.Options.Catalog.CorrectionWindowDays), r.Time}
 		if day, hasDay := key.GetDay(); hasDay {
 			searched = period{day.Time(), day.Time()}
