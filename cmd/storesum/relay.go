@@ -107,6 +107,7 @@ func buildRelayConfig(options relayOptions, storeBundle *bundle.Bundle) (config 
 	withTLS := storeBundle.ConfigurePeerTransport
 	for _, address := range options.gatewayAddresses {
 		config.Gateways = append(config.Gateways, client.NewGateway(address, storeBundle.POSToken, withTLS))
+		config.AdminGateways = append(config.AdminGateways, client.NewGateway(address, storeBundle.AdminToken, withTLS))
 	}
 	if options.peerAddress != "" {
 		config.Peer = client.NewGateway(options.peerAddress, relay.DerivePeerToken(config.Outbox.Key), withTLS)
@@ -149,6 +150,7 @@ func runRelay(ctx context.Context, options relayOptions) (err error) {
 	if err != nil {
 		return err
 	}
+	follower.Gateways = config.AdminGateways
 	if err := storeBundle.Save(signedCatalogDirectory); err != nil { // A relay must start on a full disk.
 		config.Logger.Warn("the bundle's catalog has no copy in the data directory", "error", err)
 	}
@@ -187,10 +189,6 @@ func followCatalog(
 	follower, err := relay.OpenCatalogFollower(filepath.Join(options.dataDirectory, "catalog"), storeBundle.Catalog)
 	if err != nil {
 		return nil, err
-	}
-	for _, address := range options.gatewayAddresses {
-		follower.Gateways = append(follower.Gateways,
-			client.NewGateway(address, storeBundle.AdminToken, storeBundle.ConfigurePeerTransport))
 	}
 	follower.OnChange = func(catalog *chain.Catalog) {
 		storeBundle.SetRevokedSerials(catalog.RevokedSerials)

@@ -18,7 +18,7 @@ None of these has a figure. They were judged by counterexamples, which are tests
 | Which tills to expect | Learn them from receipts and reports; list them | `--watch-tills`. A till whose share is not mounted lacks both its journal and its report, and on a first day nothing is learned. The cost: an unused till needs a row of zeros. A day keeps the list of its first close, so an edit changes no old day. |
 | Which file has totals | A second pattern; the header | The header. No line-item export has `footfall`, and the default pattern needs no change. |
 | Two different rows of one till and date | The later wins; the larger wins; the sum; neither | Neither. They can be a correction or two shifts. Each other rule has a lost journal with which the chosen row agrees. |
-| Totals that change or become ambiguous after the close | Wait for the next close; first save a gap line | The gap line. A gateway refuses a fourth change in one day, and would stay exact on totals that the tills have withdrawn. |
+| Totals that change or become ambiguous after the close | Wait for the next close; first save a gap line; report the day unless a close succeeds | The report. A gateway refuses a fourth change in one day, and would stay exact on totals that the tills have withdrawn. The gap line was built first: a gateway also flags the day of an invalid line's arrival, so each correction made today a gap. |
 | When to close | At the report; once as many receipts are read | The count, until the late window ends. A report often precedes the nightly export, whose sales would then be late ones and lose their detail. The count only delays, and the gateway alone compares. |
 | When to repeat | At each connection; when the gateway's reply asks | The reply. A blind repeat runs a release for each of up to 113 days, and overwrites an operator's own totals. |
 | An invalid row | Fails the file, as in an import; fails its day | Its day. Tills append to one file for months. |
@@ -42,6 +42,9 @@ A close now always exempts the receipts of later days.
 
 A tester (a model) found that the report of an unlisted till counted only while its file stayed, so an archived one left the day exact without that till.
 It is now kept like any other, and blocks its day until the till is listed or reports zeros.
+
+The same tester lost 4,922 of 12,000 late receipts of a verified day, flagged: the gateway's list of held receipts has 4 MiB, and the fingerprints stopped any repeat.
+A fingerprint now notes that it followed its day's totals. Such receipts are sent again when corrected totals count more than the earlier ones, and still differ.
 
 A clearing discards a day's totals, so the gateway asked for them again, and the relay brought the mismatch back. A cleared day now awaits none.
 

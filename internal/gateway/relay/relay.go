@@ -40,6 +40,8 @@ type Config struct {
 	Outbox   outbox.Config
 	Lane     string
 	Gateways []outbox.Gateway
+	// AdminGateways are Gateways with the admin token. Only a file source needs them.
+	AdminGateways []outbox.Gateway
 	// Peer is the other relay, with the token of DerivePeerToken. Without one, every transaction has one copy.
 	Peer outbox.Gateway
 	// AdminToken is the store's, without a local suffix. Both relays need the same one.

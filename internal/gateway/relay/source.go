@@ -98,6 +98,23 @@ func (r *Relay) CloseDays(
 	r.sender.Wake() // The next reply has the days that are still awaited.
 }
 
+// ReportDay adds an entry of day to the active gateway's rejected list. Each has its own id, since control totals can
+// have ended the gap of an earlier one.
+func (r *Relay) ReportDay(ctx context.Context, day cell.Day, message string) (err error) {
+	request := map[string][]client.RejectedReceipt{"rejected": {{
+		ID: fmt.Sprintf("totals-%s-%d", day, time.Now().UnixMilli()), Date: day.String(), Message: message,
+	}}}
+	for _, gateway := range r.config.AdminGateways {
+		callCtx, cancel := context.WithTimeout(ctx, closeTimeout)
+		err = gateway.Call(callCtx, http.MethodPost, "/v1/rejected", request, &struct{}{})
+		cancel()
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
 // flushSources waits for the watched files of both relays.
 func (r *Relay) flushSources(ctx context.Context, day cell.Day) error {
 	var group errgroup.Group

@@ -6,14 +6,12 @@ package watch
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/importer"
 	"github.com/storesum/storesum/internal/importer/dayreport"
 	"github.com/storesum/storesum/internal/importer/tilltotals"
 )
@@ -31,6 +29,8 @@ type dayTotals struct {
 	// Sent is durable before any gateway can have it. IsClosed is set once one has replied to it.
 	Sent     dayreport.Totals `json:"sent,omitzero"`
 	IsClosed bool             `json:"is_closed,omitzero"`
+	// IsOutdated is set while a gateway may hold the day verified by totals that the files no longer state.
+	IsOutdated bool `json:"is_outdated,omitzero"`
 
 	rowProblem, closeError error
 	retryAt                time.Time
@@ -40,9 +40,10 @@ type dayTotals struct {
 }
 
 type closeResult struct {
-	day             cell.Day
-	differingFields []string
-	err             error
+	// isWithdrawn is set if the day was made a gap instead. err is that of the close.
+	isClosed, isWithdrawn bool
+	differingFields       []string
+	err                   error
 }
 
 // closer is the part of a Watcher that closes days.
@@ -52,7 +53,7 @@ type closer struct {
 	mergedDay        cell.Day
 	areTotalsChanged bool
 	// attempt is nil unless one is running, and gets its results.
-	attempt chan []closeResult
+	attempt chan map[cell.Day]closeResult
 	// reasons has why each day of the relay's status is unverified.
 	reasons map[cell.Day]string
 }
@@ -81,10 +82,16 @@ func (w *Watcher) closeDays(ctx context.Context) error {
 			reasons[day] = problem.Error()
 		}
 	}
+	var outdatedDays []cell.Day
 	for day, totals := range w.days {
 		sum, problem := w.sumDay(totals)
-		if err := w.withdrawOutdatedTotals(day, sum); err != nil {
-			return err
+		if totals.Sent != nil && !maps.Equal(totals.Sent, sum) {
+			totals.Sent, totals.IsClosed, totals.IsOutdated, totals.isChanged = nil, false, true, true
+			totals.closeError, totals.retryAt = nil, time.Time{}
+		}
+		isDue := !time.Now().Before(totals.retryAt)
+		if totals.IsOutdated && isDue {
+			outdatedDays = append(outdatedDays, day)
 		}
 		if problem == nil && totals.Tills == nil {
 			problem = w.checkReceiptCount(day, sum)
@@ -92,7 +99,7 @@ func (w *Watcher) closeDays(ctx context.Context) error {
 		switch {
 		case day >= today, totals.IsClosed && !isAwaited[day]:
 			continue
-		case problem == nil && !time.Now().Before(totals.retryAt):
+		case problem == nil && isDue:
 			totals.FixTills(w.Tills)
 			due[day], totals.Sent, totals.IsClosed, totals.isChanged = sum, sum, false, true
 		}
@@ -101,22 +108,37 @@ func (w *Watcher) closeDays(ctx context.Context) error {
 		}
 	}
 	w.publishReasons(reasons)
-	if len(due) == 0 {
+	if len(due) == 0 && outdatedDays == nil {
 		return nil
 	}
 	if err := w.saveState(false); err != nil {
 		return err
 	}
-	attempt := make(chan []closeResult, 1)
+	attempt := make(chan map[cell.Day]closeResult, 1)
 	w.attempt = attempt
-	go func() {
-		var results []closeResult
-		w.sink.CloseDays(ctx, due, func(day cell.Day, differingFields []string, err error) {
-			results = append(results, closeResult{day, differingFields, err})
-		})
-		attempt <- results
-	}()
+	go func() { attempt <- runAttempt(ctx, w.sink, due, outdatedDays) }()
 	return nil
+}
+
+// runAttempt closes the days of due, and makes a gap of each of outdatedDays that it has not closed. Their totals can be
+// ambiguous, or refused until the next business day. The next close ends that gap.
+func runAttempt(
+	ctx context.Context, sink Sink, due map[cell.Day]map[string]int64, outdatedDays []cell.Day,
+) map[cell.Day]closeResult {
+	results := map[cell.Day]closeResult{}
+	if len(due) > 0 {
+		sink.CloseDays(ctx, due, func(day cell.Day, differingFields []string, err error) {
+			results[day] = closeResult{isClosed: err == nil, differingFields: differingFields, err: err}
+		})
+	}
+	for _, day := range outdatedDays {
+		if result := results[day]; !result.isClosed {
+			result.isWithdrawn = sink.ReportDay(ctx, day, "the watched files no longer state the control totals that "+
+				"closed this day; see unverified_days in the relay's status") == nil
+			results[day] = result
+		}
+	}
+	return results
 }
 
 func (w *Watcher) sumDay(totals *dayTotals) (dayreport.Totals, error) {
@@ -128,21 +150,6 @@ func (w *Watcher) sumDay(totals *dayTotals) (dayreport.Totals, error) {
 	return totals.SumReports(w.Tills, w.mayHaveLinks() && (totals.Sent == nil || hadCount))
 }
 
-// withdrawOutdatedTotals makes a gap of day if a gateway may have other totals than sum, which can be nil. The next
-// close ends that gap, and may be ambiguous or refused until the next business day.
-func (w *Watcher) withdrawOutdatedTotals(day cell.Day, sum dayreport.Totals) error {
-	totals := w.days[day]
-	if totals.Sent == nil || maps.Equal(totals.Sent, sum) {
-		return nil
-	}
-	start, _ := w.getCalendar().GetDayBounds(day)
-	if err := w.sink.SaveLines([][]byte{importer.EncodeGapLine(fmt.Sprint("totals", time.Now()), "", start)}); err != nil {
-		return err
-	}
-	totals.Sent, totals.IsClosed, totals.isChanged, totals.closeError, totals.retryAt = nil, false, true, nil, time.Time{}
-	return nil
-}
-
 // checkReceiptCount delays a day's first close while its totals count more transactions than the files have had, and
 // the day is open. A report often precedes the nightly export, whose sales would lose their detail as late ones.
 func (w *Watcher) checkReceiptCount(day cell.Day, sum dayreport.Totals) error {
@@ -150,7 +157,7 @@ func (w *Watcher) checkReceiptCount(day cell.Day, sum dayreport.Totals) error {
 	if now := w.current.storeTime; now.Before(end) || !now.Before(end.Add(w.Options.Catalog.GetLateWindow())) {
 		return nil
 	}
-	count := w.fingerprints.countTransactions(start, end)
+	count := w.fingerprints.countTransactions(start, end, true)
 	for _, file := range w.files {
 		if file.hasPartialRecord && !file.IsFinished { // Its last row may only lack a line break.
 			count++
@@ -161,11 +168,31 @@ func (w *Watcher) checkReceiptCount(day cell.Day, sum dayreport.Totals) error {
 			}
 		}
 	}
-	if count < max(sum[dayreport.Footfall], sum[dayreport.TransactionCount], min(sum[dayreport.SalesCents], 1)) {
+	if count < getMinTransactionCount(sum) {
 		return errors.New("its totals count more receipts than the watched files have had; " +
 			"they are sent once those arrive, or at the end of the late window")
 	}
 	return nil
+}
+
+func getMinTransactionCount(totals dayreport.Totals) int64 {
+	return max(totals[dayreport.Footfall], totals[dayreport.TransactionCount], min(totals[dayreport.SalesCents], 1))
+}
+
+// resendLateReceipts follows a close of day whose totals differ. A verified day rejects late receipts, and the gateway
+// keeps only some thousands of them for corrected totals. It takes those that it has for duplicates. Totals that count no
+// late receipt get none, since the operator may have resolved them as repeats.
+func (w *Watcher) resendLateReceipts(day cell.Day, sent dayreport.Totals) {
+	start, end := w.getCalendar().GetDayBounds(day)
+	isCounted := sent[dayreport.Footfall]+sent[dayreport.TransactionCount] > 0
+	if isCounted && getMinTransactionCount(sent) <= w.fingerprints.countTransactions(start, end, false) {
+		return
+	}
+	if w.fingerprints.markLateEntriesUnsaved(start, end) {
+		for _, file := range w.files {
+			w.rewindFile(file)
+		}
+	}
 }
 
 // finishAttempt applies the results of the running attempt, and reports whether none is running by now.
@@ -173,18 +200,20 @@ func (w *Watcher) finishAttempt(shouldWait bool) bool {
 	if w.attempt == nil || len(w.attempt) == 0 && !shouldWait {
 		return w.attempt == nil
 	}
-	for _, result := range <-w.attempt {
-		totals := w.days[result.day]
+	for day, result := range <-w.attempt {
+		totals := w.days[day]
 		if totals == nil { // It has expired.
 			continue
 		}
-		totals.IsClosed, totals.closeError, totals.isChanged = result.err == nil, result.err, true
+		totals.IsClosed, totals.closeError, totals.isChanged = result.isClosed, result.err, true
+		totals.IsOutdated = totals.IsOutdated && !result.isClosed && !result.isWithdrawn
 		totals.retryAt = time.Now().Add(closeRetryDelay)
 		if len(result.differingFields) > 0 {
-			w.Logger.Warn("a day's control totals differ from its recorded receipts", "date", result.day,
+			w.Logger.Warn("a day's control totals differ from its recorded receipts", "date", day,
 				"differing_fields", result.differingFields)
-		} else if result.err == nil {
-			w.Logger.Info("a day is closed with its control totals", "date", result.day)
+			w.resendLateReceipts(day, totals.Sent)
+		} else if result.isClosed {
+			w.Logger.Info("a day is closed with its control totals", "date", day)
 		}
 	}
 	w.attempt = nil

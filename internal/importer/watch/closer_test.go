@@ -1,10 +1,12 @@
 package watch
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 const (
@@ -137,6 +139,9 @@ func TestContradictedTotalsVerifyNothing(t *testing.T) {
 		s.requireDay(5, "", "")
 		s.writeText("second-shift.csv", storeTotalsHeader+"2026-01-13,2.00,0,2\n")
 		s.requireDay(5, "rejected_transactions", "different totals of the store")
+		if flags := s.listFlags(firstDay + 1); slices.Contains(flags, "rejected_transactions") {
+			t.Errorf("the current day has the flags %q, expected no rejection", flags)
+		}
 		s.archiveFile("second-shift.csv")
 		s.requireDay(5, "", "")
 	})
@@ -215,4 +220,38 @@ func TestReportOfAnUnlistedTillOutlastsItsFile(t *testing.T) {
 			}, "1", "2")
 		}
 	}
+}
+
+func TestRefusedCorrectionLeavesNoDayExact(t *testing.T) {
+	runStore(t, func(s *store) {
+		s.sellOnFirstDay()
+		for _, sales := range []string{"5.01", "5.02", "5.00"} {
+			s.writeText("z.csv", storeTotalsHeader+"2026-01-13,"+sales+",0,5\n")
+			s.sleep(settleTime)
+		}
+		s.requireDay(5, "", "")
+		if entries, err := s.gateway.ListRejected(); err != nil || len(entries) > 0 {
+			t.Errorf("the corrections have left the entries %+v and the error %v, expected none", entries, err)
+		}
+		s.writeText("z.csv", storeTotalsHeader+"2026-01-13,6.00,0,6\n")
+		s.requireDay(5, "rejected_transactions", "changed 3 times today")
+	})
+}
+
+func TestCorrectedTotalsRecordMoreLateReceiptsThanAGatewayKeeps(t *testing.T) {
+	const lateCount = 9000
+	runStore(t, func(s *store) {
+		s.sellOnFirstDay()
+		s.writeText("z.csv", storeTotalsHeader+"2026-01-13,5.00,0,5\n")
+		s.requireDay(5, "", "")
+		var rows strings.Builder
+		for number := range lateCount {
+			fmt.Fprintf(&rows, "3,%d,%s,milk,1,1.00\n", number+1,
+				saleTime.Add(time.Duration(number)*time.Second).Format(time.DateTime))
+		}
+		s.writeText("lane3.csv.gz", compressText(header+rows.String()))
+		s.requireDay(5, "rejected_transactions", "")
+		s.writeText("z.csv", fmt.Sprintf("%s2026-01-13,%d.00,0,%[2]d\n", storeTotalsHeader, 5+lateCount))
+		s.requireDay(5+lateCount, "", "")
+	})
 }

@@ -153,6 +153,8 @@ func (f *fixture) SetUnverifiedDays([]client.UnverifiedDay) {}
 func (f *fixture) CloseDays(context.Context, map[cell.Day]map[string]int64, func(cell.Day, []string, error)) {
 }
 
+func (f *fixture) ReportDay(context.Context, cell.Day, string) error { return nil }
+
 var errCrashed = errors.New("the relay has crashed")
 
 func (f *fixture) SaveLines(lines [][]byte) error {

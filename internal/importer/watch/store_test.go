@@ -72,7 +72,7 @@ func runStore(t *testing.T, test func(*store), tills ...string) {
 	})
 }
 
-// Call implements outbox.Gateway with the tills' token.
+// Call implements outbox.Gateway with the tills' token, or the admin's for a report.
 func (s *store) Call(ctx context.Context, method, path string, request, response any) error {
 	handler := s.handler.Load()
 	if handler == nil {
@@ -87,6 +87,9 @@ func (s *store) Call(ctx context.Context, method, path string, request, response
 	httpRequest := httptest.NewRequestWithContext(ctx, method, path, bytes.NewReader(body))
 	recorder := httptest.NewRecorder()
 	httpRequest.Header.Set("Authorization", "Bearer pos")
+	if path == "/v1/rejected" {
+		httpRequest.Header.Set("Authorization", "Bearer admin")
+	}
 	(*handler).ServeHTTP(recorder, httpRequest)
 	if recorder.Code != http.StatusOK {
 		return &client.Error{Status: recorder.Code, Message: recorder.Body.String()}
@@ -120,7 +123,8 @@ func (s *store) startRelay() {
 	logger := slog.New(slog.NewTextHandler(&s.log, nil))
 	node, err := relay.Open(relay.Config{
 		Outbox: outbox.Config{Directory: s.outboxDirectory, Key: make([]byte, 32)}, Lane: "a",
-		Gateways: []outbox.Gateway{s}, HasFileSource: true, ManualTime: s.now, Logger: logger,
+		Gateways: []outbox.Gateway{s}, AdminGateways: []outbox.Gateway{s},
+		HasFileSource: true, ManualTime: s.now, Logger: logger,
 	})
 	parsed, mappingError := mapping.ReadFile(s.getPath(".mapping"))
 	s.requireSuccess(err, mappingError)

@@ -52,6 +52,8 @@ type Sink interface {
 	// CloseDays calls FlushDay, delivers the outbox, and then closes each day with its totals. It calls onResult for each.
 	CloseDays(ctx context.Context, totals map[cell.Day]map[string]int64,
 		onResult func(day cell.Day, differingFields []string, err error))
+	// ReportDay makes day a gap until its next totals, with message in the gateway's rejected list.
+	ReportDay(ctx context.Context, day cell.Day, message string) error
 }
 
 // Config holds the parameters of New.
