@@ -109,7 +109,7 @@ func (w *Watcher) advanceFile(ctx context.Context, file *watchedFile, latestFile
 	mayEndReceipts := !file.isUnread && state != file.readState && (!file.Pending.isEmpty() || file.hasPartialRecord)
 	if mayEndReceipts && state.JournalState != importer.JournalGrowing &&
 		slices.ContainsFunc(latestFiles, file.isContinuedBy) {
-		file.Pending, file.pendingTimes, file.hasPartialRecord = period{}, nil, false
+		file.Pending, file.pendingTimes, file.hasPartialRecord, file.IsContinued = period{}, nil, false, true
 	} else if file.isUnread || mayEndReceipts {
 		start := time.Now()
 		if start.Before(file.nextReadAt) {
@@ -161,7 +161,7 @@ type readState struct {
 func (w *Watcher) getReadState(file *watchedFile) readState {
 	idleTime := w.getIdleTime(file)
 	switch {
-	case file.isUnread && !file.IsFinished: // Another file may turn out to continue it.
+	case file.isUnread && !file.IsFinished, file.IsContinued: // Another file may turn out to continue an unread one.
 		return readState{JournalState: importer.JournalGrowing}
 	case file.IsFinished, idleTime >= max(closeDelay, w.IdleTimeout), file.IsRotated && idleTime >= rotationDelay:
 		return readState{JournalState: importer.JournalClosed}
@@ -319,7 +319,7 @@ func (w *Watcher) notePending(file *watchedFile, receipts []importer.JournalRece
 	file.Pending, file.pendingTimes = period{}, nil
 	for index := range receipts {
 		r := &receipts[index]
-		if !r.MayGrow || r.IsUndated || w.isSaved(r) {
+		if !r.MayGrow || file.IsContinued || r.IsUndated || w.isSaved(r) {
 			continue
 		}
 		instant := r.Time

@@ -71,6 +71,8 @@ type fileRecord struct {
 	// IsFinished is set if no receipt of Status can still grow, and IsRotated from a rename or a removal until then.
 	IsFinished bool `json:"is_finished,omitzero"`
 	IsRotated  bool `json:"is_rotated,omitzero"`
+	// IsContinued is set while it is finished without its last receipts, because another file has them.
+	IsContinued bool `json:"is_continued,omitzero"`
 	// IsGzip is that of the last read.
 	IsGzip bool `json:"is_gzip,omitzero"`
 	// MovedPath is the last path of a file that has left the pattern or the directory. It need not be UTF-8.

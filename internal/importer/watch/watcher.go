@@ -261,6 +261,7 @@ func (w *Watcher) applyStatus(file *watchedFile, listed listedFile) {
 	file.isArchived, file.lacksAnnotation, file.isDeferred = false, false, true
 	file.IsFinished = file.IsFinished && previous.Size == listed.Size && previous.ModifiedAt == listed.ModifiedAt &&
 		previous.HeadHash == listed.HeadHash
+	file.IsContinued = file.IsContinued && file.IsFinished
 }
 
 func (w *Watcher) forgetFile(file *watchedFile) {

@@ -90,6 +90,10 @@ func TestBackupThatEndsInsideAReceiptRecordsNoHalf(t *testing.T) {
 			f.sleep(pollInterval)
 			f.appendText("journal", formatRows(2, 2))
 			f.requireSaved(idleTimeout, "2:300", true)
+			f.kill()
+			f.startWatcher()
+			f.archiveFile("journal.bak")
+			f.requireSaved(idleTimeout, "", true)
 		})
 	}
 }
