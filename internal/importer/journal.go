@@ -36,7 +36,7 @@ type JournalReceipt struct {
 	IsLinked bool
 	// RejectionCode is empty unless it is rejected. The rejection's message can quote a shopper id, and is left out.
 	RejectionCode string
-	// IsUndated is set if it has no readable time. It then has no Lines, and only control totals show what is missing.
+	// IsUndated is set if it has no readable time. It then has Lines only if it can be a refund.
 	IsUndated bool
 	// RefundTimes has the starts of the first and last possible days of a rejected one that can refund any receipt.
 	RefundTimes []time.Time
@@ -239,12 +239,17 @@ func (i *Import) listJournalReceipts(p *parsedWindow, now time.Time) (receipts [
 	listDays := i.newDayLister(i.GetBusinessDay(now))
 	for _, r := range i.rejections {
 		added := JournalReceipt{ID: r.ID, Time: cmp.Or(r.Time, now), RejectionCode: r.Code, IsUndated: r.Time.IsZero()}
-		if added.IsUndated {
-			addReceipt(added, r.Lines)
-			continue
-		}
 		days, cause := listDays(&r), r.ReportID
-		if r.ID == "" { // Its report id depends on its line in the window.
+		record := p.findRecord(r.Lines[0])
+		if text := p.text[record.start:record.end]; added.IsUndated {
+			// The totals of its own day show that it is missing, and those of its original's day do not.
+			if !r.LacksOriginal && r.OriginalIDs == nil || len(days) == 0 || bytes.IndexByte(text, 0) >= 0 {
+				addReceipt(added, r.Lines)
+				continue
+			}
+			// A copy of the file has the same text and neighbors, under any name and on any day.
+			added.Time, cause = getDayStart(i.Settings, slices.Min(days)), string(bytes.TrimSpace(text))
+		} else if r.ID == "" { // Its report id depends on its line in the window.
 			cause = r.Time.UTC().String()
 		}
 		if r.LacksOriginal && len(days) > 0 {

@@ -148,6 +148,15 @@ func parseCSVWindow(w *journalWindow, state JournalState, parse windowParser) (p
 		}
 		p.records = append(p.records, record)
 	}
+	for index := range p.source.Rejections {
+		r := &p.source.Rejections[index]
+		if line := r.Lines[0]; bytes.Equal(lines[line-1], malformedRow) {
+			var row receipt.Entry
+			row.AddLink(csvfile.EstimateMalformedLink(p.source.Mapping, string(w.text[starts[line-1]:starts[line]]),
+				string(p.header)))
+			r.LacksOriginal = row.LacksOriginal
+		}
+	}
 	return p, nil
 }
 

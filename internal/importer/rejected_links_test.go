@@ -3,7 +3,11 @@ package importer
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
 const (
@@ -53,6 +57,47 @@ func TestTotalsOfACorrectedReturnEndTheGapsOfItsWindow(t *testing.T) {
 	s.checkExactness("2027-01-01", false)
 	s.withTotals("2027-01-04,200,700,1").checkImport("200", "", linkMapping, laterSale+fmt.Sprintf(refund, "milk"))
 	s.checkExactness("2027-01-01", true)
+}
+
+func TestMalformedJournalRecordKeepsWhatIsReadableOfItsLink(t *testing.T) {
+	const unknown, sale = "unknown", `{"id":"1","type":"sale","time":"2027-01-04T10:00:07Z","lines":[{"category":"milk"`
+	const transaction = "<Transaction><WorkstationID>1</WorkstationID><SequenceNumber>2</SequenceNumber>" +
+		"<RetailTransaction>"
+	const end = "</RetailTransaction></Transaction>\n"
+	for content, expected := range map[string]string{
+		`{"id":"2","type":"void","original_id":"T1"`:    "T1",
+		`{"id":"2","type":"return","original_id":"T`:    unknown,
+		`{"id":"2","type":"return","original_id":7}`:    unknown,
+		`{"id":"2","type":"return","ti`:                 unknown,
+		`{"id":"2","type":"return","time":"yesterday"}`: "",
+		`{"id":"2","ty` + sale + "}]}":                  unknown,
+		sale:                                            "",
+		sale + sale + "}]}":                             "",
+		laterSale + linkRowPrefix + `"a,milk,1,7.00,void,1,1,2027-01-01` + "\n" + laterSale:   unknown,
+		laterSale + linkRowPrefix + `"a,milk,1,7.00,return,1,1,2027-01-01` + "\n" + laterSale: unknown,
+		laterSale + linkRowPrefix + `"a,milk,1,7.00,sale,,,` + "\n" + laterSale:               "",
+		laterSale + linkRowPrefix + ",milk,1,7.00,ret":                                        unknown,
+		transaction + transaction + "<a>&</a>" + end + transaction:                            unknown,
+		transaction + "<TransactionLink>&</TransactionLink>" + end:                            unknown,
+		transaction + "<a>&</a>" + end:                                                        "",
+	} {
+		journal := must(ReadJournal(t.Context(), strings.NewReader(content+"\n"), JournalRequest{
+			Options: Options{Catalog: testCatalog, Mapping: must(mapping.Parse(strings.NewReader(linkMapping)))},
+			State:   JournalClosed, Now: time.Date(2027, 1, 4, 20, 0, 0, 0, time.UTC),
+		}))
+		link, isRejected := "", false
+		for _, r := range journal.Receipts {
+			isRejected = isRejected || r.RejectionCode != ""
+			if r.RefundTimes != nil {
+				link = unknown
+			} else if slices.ContainsFunc(r.Lines, func(line []byte) bool { return strings.Contains(string(line), `"T1"`) }) {
+				link = "T1"
+			}
+		}
+		if link != expected || !isRejected {
+			t.Errorf("%q has the link %q and a rejection: %t, expected %q and true", content, link, isRejected, expected)
+		}
+	}
 }
 
 func TestRefusedReturnFlagsItsRefusedSaleUntilItIsRecorded(t *testing.T) {

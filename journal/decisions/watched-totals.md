@@ -22,7 +22,7 @@ None of these has a figure. They were judged by counterexamples, which are tests
 | When to close | At the report; once as many receipts are read | The count, until the late window ends. A report often precedes the nightly export, whose sales would then be late ones and lose their detail. The count only delays, and the gateway alone compares. |
 | When to repeat | At each connection; when the gateway's reply asks | The reply. A blind repeat runs a release for each of up to 113 days, and overwrites an operator's own totals. |
 | An invalid row | Fails the file, as in an import; fails its day | Its day. Tills append to one file for months. |
-| A record without a time | A gap of the days around it; only the log | The log. Its gap needed an identity that survives rotations, and agreeing totals would end it anyway. |
+| A record without a time | A gap of the days around it; only the log | The log, since agreeing totals would end that gap anyway. One that can be a refund keeps its gaps: without them, a tester's torn first void left its sale's day exact while its own day had no totals. Its text identifies it across rotations. |
 | Receipts before the correction window | Omit those of the first listing; omit all | All. Their day needs an import in either case, and the first option tracked which copy had which prefix. |
 
 ## What stays, and why

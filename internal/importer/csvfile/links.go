@@ -16,7 +16,8 @@ const maxSurplusFieldCount = 2
 
 var (
 	// negativePattern matches a number with a sign or in parentheses, and no date.
-	negativePattern = regexp.MustCompile(`^\D{0,4}[-−(]\D{0,4}\d[\d.,' ]*\D{0,4}$|^[\d.,' ]+(-|CR)$`)
+	negativePattern  = regexp.MustCompile(`^\D{0,4}[-−(]\D{0,4}\d[\d.,' ]*\D{0,4}$|^[\d.,' ]+(-|CR)$`)
+	delimiterPattern = regexp.MustCompile(`[,;\t|]`)
 )
 
 // estimateLink returns a line without an amount, with the original of a row that is not recorded. A row of an unknown
@@ -39,7 +40,7 @@ func (r *csvReader) estimateLink() (link receipt.TillLine) {
 // estimateShiftedLink is estimateLink for a row whose fields may have shifted or been cut. A return has no link if each
 // field that can be its original is empty.
 func (r *csvReader) estimateShiftedLink() receipt.TillLine {
-	if r.IsJournal && len(r.row) == 1 && r.row[0] == receipt.MalformedMark { // Only control totals show what it was.
+	if r.IsJournal && len(r.row) == 1 && r.row[0] == receipt.MalformedMark { // EstimateMalformedLink has its text.
 		return receipt.TillLine{}
 	}
 	link := estimateFieldsLink(r.Mapping, r.row, len(r.header))
@@ -48,6 +49,12 @@ func (r *csvReader) estimateShiftedLink() receipt.TillLine {
 		link.HasUnreadableLink = false
 	}
 	return link
+}
+
+// EstimateMalformedLink is estimateLink for a line that the reader cannot divide into the fields of header.
+func EstimateMalformedLink(m *mapping.Mapping, line, header string) receipt.TillLine {
+	splitFields := func(text string) []string { return delimiterPattern.Split(strings.ReplaceAll(text, `"`, ""), -1) }
+	return estimateFieldsLink(m, splitFields(line), len(splitFields(header)))
 }
 
 // estimateFieldsLink takes each of fields for each column. A row is a refund if any field says so, and can be one if it

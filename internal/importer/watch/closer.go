@@ -120,8 +120,8 @@ func (w *Watcher) closeDays(ctx context.Context) error {
 	return nil
 }
 
-// runAttempt closes the days of due, and makes a gap of each of outdatedDays that it has not closed. Their totals can be
-// ambiguous, or refused until the next business day. The next close ends that gap.
+// runAttempt closes the days of due, and makes a gap of each of outdatedDays that it has not closed. Their totals can
+// be ambiguous, or refused until the next business day. The next close ends that gap.
 func runAttempt(
 	ctx context.Context, sink Sink, due map[cell.Day]map[string]int64, outdatedDays []cell.Day,
 ) map[cell.Day]closeResult {
@@ -180,8 +180,8 @@ func getMinTransactionCount(totals dayreport.Totals) int64 {
 }
 
 // resendLateReceipts follows a close of day whose totals differ. A verified day rejects late receipts, and the gateway
-// keeps only some thousands of them for corrected totals. It takes those that it has for duplicates. Totals that count no
-// late receipt get none, since the operator may have resolved them as repeats.
+// keeps only some thousands of them for corrected totals. It takes those that it has for duplicates. Totals that count
+// no late receipt get none, since the operator may have resolved them as repeats.
 func (w *Watcher) resendLateReceipts(day cell.Day, sent dayreport.Totals) {
 	start, end := w.getCalendar().GetDayBounds(day)
 	isCounted := sent[dayreport.Footfall]+sent[dayreport.TransactionCount] > 0

@@ -213,12 +213,16 @@ func TestEqualReceiptsOfOtherLanesAndNumbersAreSaved(t *testing.T) {
 	})
 }
 
-func TestRotatedCopyOfATornRecordSavesNothing(t *testing.T) {
+func TestTornVoidFlagsItsWindowOnceAcrossRotations(t *testing.T) {
 	const tornVoid = `{"id":"void-1","type":"void","orig` + "\n"
 	runFixture(t, func(f *fixture) {
-		f.appendText("till.jsonl", tornVoid+formatLines(1)+tornVoid+formatLines(2))
+		f.appendText("till.jsonl", tornVoid+formatLines(1)+`{"id":"3","type":"sale","ti`+"\n"+formatLines(2))
 		f.startWatcher()
-		f.requireSaved(0, "1:100 2:100", true)
+		f.requireSaved(0, "1:100 2:100 gap gap", true)
+		if !f.listRefundGaps()[f.getDay(saleTime)-1] {
+			t.Error("the correction window is no gap")
+		}
+		f.clockLead.Store(int64(7 * oneDay))
 		if log := f.log.String(); !strings.Contains(log, "file=till.jsonl line=3") {
 			t.Errorf("the log lacks the file and line of the record:\n%s", log)
 		}
