@@ -44,7 +44,8 @@ A tester (a model) found that the report of an unlisted till counted only while 
 It is now kept like any other, and blocks its day until the till is listed or reports zeros.
 
 The same tester lost 4,922 of 12,000 late receipts of a verified day, flagged: the gateway's list of held receipts has 4 MiB, and the fingerprints stopped any repeat.
-A fingerprint now notes that it followed its day's totals. Such receipts are sent again when corrected totals count more than the earlier ones, and still differ.
+Two fixes were built. The relay marked such fingerprints, and read its files again when corrected totals still differed (commit "Withdraw outdated totals by a report, and resend evicted late receipts").
+That keeps a large repeated export out, but loses the sales of a file that has gone. The gateway's fix was kept: it records what its list cannot hold, and flags the day.
 
 A clearing discards a day's totals, so the gateway asked for them again, and the relay brought the mismatch back. A cleared day now awaits none.
 

@@ -157,7 +157,7 @@ func (w *Watcher) checkReceiptCount(day cell.Day, sum dayreport.Totals) error {
 	if now := w.current.storeTime; now.Before(end) || !now.Before(end.Add(w.Options.Catalog.GetLateWindow())) {
 		return nil
 	}
-	count := w.fingerprints.countTransactions(start, end, true)
+	count := w.fingerprints.countTransactions(start, end)
 	for _, file := range w.files {
 		if file.hasPartialRecord && !file.IsFinished { // Its last row may only lack a line break.
 			count++
@@ -168,31 +168,11 @@ func (w *Watcher) checkReceiptCount(day cell.Day, sum dayreport.Totals) error {
 			}
 		}
 	}
-	if count < getMinTransactionCount(sum) {
+	if count < max(sum[dayreport.Footfall], sum[dayreport.TransactionCount], min(sum[dayreport.SalesCents], 1)) {
 		return errors.New("its totals count more receipts than the watched files have had; " +
 			"they are sent once those arrive, or at the end of the late window")
 	}
 	return nil
-}
-
-func getMinTransactionCount(totals dayreport.Totals) int64 {
-	return max(totals[dayreport.Footfall], totals[dayreport.TransactionCount], min(totals[dayreport.SalesCents], 1))
-}
-
-// resendLateReceipts follows a close of day whose totals differ. A verified day rejects late receipts, and the gateway
-// keeps only some thousands of them for corrected totals. It takes those that it has for duplicates. Totals that count
-// no late receipt get none, since the operator may have resolved them as repeats.
-func (w *Watcher) resendLateReceipts(day cell.Day, sent dayreport.Totals) {
-	start, end := w.getCalendar().GetDayBounds(day)
-	isCounted := sent[dayreport.Footfall]+sent[dayreport.TransactionCount] > 0
-	if isCounted && getMinTransactionCount(sent) <= w.fingerprints.countTransactions(start, end, false) {
-		return
-	}
-	if w.fingerprints.markLateEntriesUnsaved(start, end) {
-		for _, file := range w.files {
-			w.rewindFile(file)
-		}
-	}
 }
 
 // finishAttempt applies the results of the running attempt, and reports whether none is running by now.
@@ -211,7 +191,6 @@ func (w *Watcher) finishAttempt(shouldWait bool) bool {
 		if len(result.differingFields) > 0 {
 			w.Logger.Warn("a day's control totals differ from its recorded receipts", "date", day,
 				"differing_fields", result.differingFields)
-			w.resendLateReceipts(day, totals.Sent)
 		} else if result.isClosed {
 			w.Logger.Info("a day is closed with its control totals", "date", day)
 		}

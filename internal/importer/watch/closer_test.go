@@ -250,7 +250,7 @@ func TestCorrectedTotalsRecordMoreLateReceiptsThanAGatewayKeeps(t *testing.T) {
 				saleTime.Add(time.Duration(number)*time.Second).Format(time.DateTime))
 		}
 		s.writeText("lane3.csv.gz", compressText(header+rows.String()))
-		s.requireDay(5, "rejected_transactions", "")
+		s.settle()
 		s.writeText("z.csv", fmt.Sprintf("%s2026-01-13,%d.00,0,%[2]d\n", storeTotalsHeader, 5+lateCount))
 		s.requireDay(5+lateCount, "", "")
 	})

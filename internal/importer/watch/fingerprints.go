@@ -34,8 +34,7 @@ type fingerprint struct {
 	// Scheme is the hash of what determines ids and times, and Reading that of the whole mapping and the catalog.
 	Lane, Scheme, Reading uint32
 	LacksSeconds          bool
-	// IsLate is set if a mapping has derived its id, and its day had been sent totals before.
-	IsLate bool
+	_                     bool
 	// IsSaved is set once the outbox has the lines. A fingerprint precedes them, so that no saved receipt lacks one.
 	IsSaved bool
 }
@@ -116,36 +115,16 @@ func (s *fingerprintStore) listByNumber(number uint64, instant time.Time) (entri
 	return entries
 }
 
-// forEachEntry visits the fingerprints from start until end.
-func (s *fingerprintStore) forEachEntry(start, end time.Time, visit func(fingerprint)) {
+// countTransactions returns the number of transactions from start until end. A rejected receipt counts as one.
+func (s *fingerprintStore) countTransactions(start, end time.Time) (count int64) {
 	for day := cell.GetDay(start.UTC()); day <= cell.GetDay(end.UTC()); day++ {
 		for _, entry := range s.loadDay(day).entries {
 			if start.Unix() <= entry.UnixTime && entry.UnixTime < end.Unix() {
-				visit(entry)
+				count += int64(max(entry.PartCount, 1))
 			}
 		}
 	}
-}
-
-// countTransactions returns the number of transactions from start until end. A rejected receipt counts as one.
-func (s *fingerprintStore) countTransactions(start, end time.Time, includesLate bool) (count int64) {
-	s.forEachEntry(start, end, func(entry fingerprint) {
-		if includesLate || !entry.IsLate {
-			count += int64(max(entry.PartCount, 1))
-		}
-	})
 	return count
-}
-
-// markLateEntriesUnsaved reports whether the time from start until end has any.
-func (s *fingerprintStore) markLateEntriesUnsaved(start, end time.Time) (hasLate bool) {
-	s.forEachEntry(start, end, func(entry fingerprint) {
-		if entry.IsLate {
-			entry.IsSaved, hasLate = false, true
-			s.putEntry(entry)
-		}
-	})
-	return hasLate
 }
 
 // findByID returns the latest fingerprint with id in the dayCount UTC days up to that of instant, or nil.

@@ -234,8 +234,6 @@ func (w *Watcher) saveReceipts(
 		if days := (period{}).include(r.RefundTimes...); !days.isEmpty() && !hasRefundGaps[days] {
 			lines, hasRefundGaps[days] = append(lines, w.encodeRefundGaps(days.First, days.Last)...), true
 		}
-		totals := w.days[w.settings.GetBusinessDay(r.Time)]
-		entry.IsLate = entry.Scheme != 0 && totals != nil && totals.Tills != nil
 		w.fingerprints.putEntry(entry)
 		batch, entries = append(batch, lines...), append(entries, entry)
 		for _, line := range lines {
