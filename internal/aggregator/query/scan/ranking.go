@@ -140,6 +140,11 @@ func (s *Scanner) scanCandidates(t *Task, f *candidateFinder) (err error) {
 	f.findCandidates(int(s.plans[0].Spec.Top.Limit), func(position, store int32) uint32 {
 		return s.plans[0].Selection.GroupRanks[t.parts[position].input.Stores.FindMember(store).Group]
 	})
+	table := s.writers[0].table
+	table.maxRecordCount = len(table.records)
+	for position := range f.parts {
+		table.maxRecordCount += f.parts[position].candidates.Count()
+	}
 	for position := 0; position < len(t.parts) && err == nil; position++ {
 		if stores := f.parts[position].candidates; len(stores) > 0 {
 			f.part[0] = scanPartition{t.parts[position].input, layout.ClassStores{Stores: stores}}
