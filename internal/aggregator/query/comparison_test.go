@@ -49,14 +49,14 @@ func TestDayOfAFencedGatewayIsLeftOutBeforeAVersionListsIt(t *testing.T) {
 	c.publishPair(0, buildRecordedSummary(t, afterClose), 100, 110)
 	c.publishPair(1, buildRecordedSummary(t, afterClose), 1000, 400)
 	query, day := buildComparison("sales_cents_change", "sales_cents_total_change"), c.buildKey(laterDay, 0, "").Day
-	c.conflicts = &replica.Conflicts{1: {First: day, Last: day}}
+	c.conflicts.Store(&replica.Conflicts{1: {First: day, Last: day}})
 	assertRows(t, c.execute(0, query), "[10 10]")
-	c.conflicts = &replica.Conflicts{}
+	c.conflicts.Store(&replica.Conflicts{})
 	assertRows(t, c.execute(0, query), "[-590 -590]")
 
 	// The conflict arrives after an early scan has started.
 	time.Sleep(minIdleDuration)
-	c.nodes[0].onBarrier = func() { c.conflicts = &replica.Conflicts{1: {First: day, Last: day}} }
+	c.nodes[0].onBarrier = func() { c.conflicts.Store(&replica.Conflicts{1: {First: day, Last: day}}) }
 	assertRows(t, c.execute(0, query), "[10 10]")
 }
 

@@ -216,7 +216,7 @@ func TestOpenDayIsWithheld(t *testing.T) {
 func TestFencedGatewayIsAGapWithoutANewVersion(t *testing.T) {
 	f, query := newCurrentFixture(t, nil), buildJanuaryQuery(5, 6)
 	tag := f.executeBatch(0, 0, *query).Tag
-	f.conflicts = &replica.Conflicts{1: {First: cell.Day(f.getDay(6)), Last: cell.Day(f.getDay(7))}}
+	f.conflicts.Store(&replica.Conflicts{1: {First: cell.Day(f.getDay(6)), Last: cell.Day(f.getDay(7))}})
 	f.assertCoverage(query, "partial gaps=[{S1 2027-01-06 2027-01-07 second_gateway}]")
 	assertEqual(t, f.executeBatch(0, tag, *query).IsUnchanged, false)
 }

@@ -136,9 +136,9 @@ func (g *generator) publishDoubts() {
 		g.publish(chain.StoreCode(code), summary, map[cell.Key]cell.Values{in: {cents, 2, 10, 10}, out: {-cents, -2, 0, 10}})
 	}
 	g.now = (g.last + pick[cell.Day](g, 1, 2, 30)).Time().Add(time.Duration(g.IntN(24*60)) * time.Minute)
-	g.conflicts = &replica.Conflicts{}
+	g.conflicts.Store(&replica.Conflicts{})
 	if day := g.pickDay(); g.IntN(3) == 0 {
-		(*g.conflicts)[chain.StoreCode(g.IntN(len(g.stores)))] = cell.DayRange{First: day, Last: day + 1}
+		(*g.conflicts.Load())[chain.StoreCode(g.IntN(len(g.stores)))] = cell.DayRange{First: day, Last: day + 1}
 	}
 	unavailable := pick(g, nil, nil, g.Perm(len(g.stores))[:2])
 	for _, node := range g.nodes {

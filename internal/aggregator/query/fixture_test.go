@@ -48,7 +48,7 @@ type testCluster struct {
 	stores                   []storeState
 	// now is every node's clock. The zero value leaves the time to the median store.
 	now       time.Time
-	conflicts *replica.Conflicts
+	conflicts atomic.Pointer[replica.Conflicts]
 	// registries and coordinators hold those of the last newCoordinator for each node id.
 	registries   map[string]*prometheus.Registry
 	coordinators map[string]*Coordinator
@@ -130,7 +130,8 @@ func newTestCluster(t testing.TB, directory string, catalog *chain.Catalog, node
 		stores: make([]storeState, len(catalog.Stores)),
 	}
 	c.coordinators = map[string]*Coordinator{}
-	c.conflicts, c.registries = &replica.Conflicts{}, map[string]*prometheus.Registry{}
+	c.conflicts.Store(&replica.Conflicts{})
+	c.registries = map[string]*prometheus.Registry{}
 	t.Cleanup(func() { c.db.Close() })
 	t.Cleanup(c.sumsGuard.close)
 	for index := range nodeCount {
@@ -239,7 +240,7 @@ func (n *testNode) GetID() string                           { return n.id }
 func (n *testNode) GetCatalog() *chain.Catalog              { return n.catalog.Load() }
 func (*testNode) GetRestoredStores() replica.RestoredStores { return nil }
 
-func (n *testNode) GetConflicts() *replica.Conflicts { return n.cluster.conflicts }
+func (n *testNode) GetConflicts() *replica.Conflicts { return n.cluster.conflicts.Load() }
 func (n *testNode) IsServing() bool                  { return !n.isRecovering.Load() }
 
 func (n *testNode) IsSlow(id string) bool { return n.cluster.getNode(id).isSlow.Load() }
