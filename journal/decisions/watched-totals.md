@@ -52,7 +52,7 @@ A clearing discards a day's totals, so the gateway asked for them again, and the
 ## Results
 
 `TestExactDayEqualsTheTillsJournal` runs a real relay and gateway over three days, against the tills' journal.
-In 2,000 seeds no exact day differed. All 3,000 days without faults were exact, and 703 of the 3,000 with losses, repeats or missing reports.
+In 2,000 seeds no exact day differed. All 3,000 days without faults were exact, and 598 of the 3,000 with losses, repeats or missing reports.
 
 | Planted bug | Failing seeds of the default 24 |
 |---|---|
@@ -64,7 +64,7 @@ In 2,000 seeds no exact day differed. All 3,000 days without faults were exact, 
 
 The third and fourth passed at first: the model only moved reports, which a restart follows, and corrected them before the day's end.
 
-The watcher with the importer's journal reader went from 4,683 to 3,526 lines, the totals included, and its tests from 4,364 to about 2,660.
+The watcher with the importer's journal reader went from 4,683 to 3,566 lines, the totals included, and its tests from 4,364 to 2,746.
 
 The costs: a repeated export that precedes its day's totals now counts twice, in a flagged day, until it is removed. A return that names its sale
 under a renamed lane is no longer flagged if exports overlapped; it equals the return of another store's receipt.
