@@ -8,7 +8,6 @@ import (
 
 // ProductDigest identifies the meaning of a catalog's first product codes.
 type ProductDigest struct {
-	// IDs is the only part that a node of an earlier release sends or checks.
 	IDs uint64
 	// Members covers the members that each folded product had when its code was allocated.
 	Members uint64

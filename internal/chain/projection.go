@@ -23,30 +23,6 @@ func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	return &scoped
 }
 
-// ProjectFormat5 returns the catalog as the previous release reads it: with expanded closures.
-func (c *Catalog) ProjectFormat5() *Catalog {
-	if c.Format < SignedFormat {
-		return c
-	}
-	projected := c.Clone()
-	projected.Format, projected.Currency, projected.Format6Sections = SignedFormat-1, "", Format6Sections{}
-	projected.BoundsFrom, projected.UserSections = 0, UserSections{}
-	projected.AnalystTokens = slices.DeleteFunc(projected.AnalystTokens, AnalystToken.needsFormat7)
-	projected.Placement.Replaced, projected.RevokedUserDigests = nil, nil
-	for code := range projected.Placement.Shards {
-		projected.Placement.Shards[code].IsMerge = false
-	}
-	for index := range projected.Aggregators {
-		projected.Aggregators[index].Spare = false
-	}
-	for index := range projected.Stores {
-		store := &projected.Stores[index]
-		store.OwnClosures, store.IsMissing, store.TillsRetry, store.Lanes = nil, false, false, nil
-		store.Retirement, store.LaneEdits, store.HasSimilarID = Retirement{}, nil, false
-	}
-	return projected
-}
-
 // UpgradeFormat converts a clone of a catalog to the lowest signed format that has its fields, with the same meaning.
 // It never lowers the format.
 func (c *Catalog) UpgradeFormat() error {

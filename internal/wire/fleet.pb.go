@@ -113,7 +113,7 @@ type CertificateRequest struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The signature of the new key, which proves that the caller has it. A gateway of format 1 sends none.
 	KeySignature []byte `protobuf:"bytes,4,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
-	// Absent from version 1.
+	// An enrolment without it is refused.
 	ProtocolVersion uint32 `protobuf:"varint,5,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -188,10 +188,10 @@ type CertificateReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new certificate and then its issuer's, as DER.
 	Certificates [][]byte `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	// For an enrolment: the store's catalog, and the key of EnrolmentToken.encrypted_tokens.
+	// For an enrolment: the store's unsigned catalog, from 0.6.0 or earlier, and the key of EnrolmentToken.encrypted_tokens.
 	Catalog  []byte `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	TokenKey []byte `protobuf:"bytes,3,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
-	// The store's whole signed update. It replaces catalog from protocol version 2 on, if the chain is signed.
+	// The store's whole signed update.
 	SignedCatalog []byte `protobuf:"bytes,4,opt,name=signed_catalog,json=signedCatalog,proto3" json:"signed_catalog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

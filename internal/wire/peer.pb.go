@@ -483,7 +483,7 @@ type RegisterReport struct {
 	// The incarnation and witness_ids of the final report of the receiver's previous process.
 	AttestedIncarnation uint64   `protobuf:"fixed64,17,opt,name=attested_incarnation,json=attestedIncarnation,proto3" json:"attested_incarnation,omitempty"`
 	AttestedWitnessIds  []string `protobuf:"bytes,18,rep,name=attested_witness_ids,json=attestedWitnessIds,proto3" json:"attested_witness_ids,omitempty"`
-	// The sender's quorums need a majority of the members that are not excluded. 0.5.0 omits it.
+	// The sender's quorums need a majority of the members that are not excluded.
 	KeepsInSyncMajority bool `protobuf:"varint,19,opt,name=keeps_in_sync_majority,json=keepsInSyncMajority,proto3" json:"keeps_in_sync_majority,omitempty"`
 	// Every member has been seen with keeps_in_sync_majority.
 	AreMembersUpgraded bool `protobuf:"varint,20,opt,name=are_members_upgraded,json=areMembersUpgraded,proto3" json:"are_members_upgraded,omitempty"`
@@ -1068,14 +1068,14 @@ type Entry struct {
 	AnnouncedVersion uint64 `protobuf:"varint,8,opt,name=announced_version,json=announcedVersion,proto3" json:"announced_version,omitempty"`
 	// The highest epoch of which the replica may have lost states that no other replica had.
 	LostEpoch uint64 `protobuf:"varint,9,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
-	// Summary.digest of that version, or 0 from an earlier release.
+	// Summary.digest of that version.
 	Digest uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The replica has been without any state of the store, or has found its WAL damaged, and has not been ready since.
 	WasEmpty bool `protobuf:"varint,11,opt,name=was_empty,json=wasEmpty,proto3" json:"was_empty,omitempty"`
 	// The XXH3-64 of the sorted ids, joined by commas, of the replicas that the shard has left without any move that the
 	// sender has seen, or 0. A replica resets it once it has seen a ready majority. It is never saved.
 	SkippedFrom uint64 `protobuf:"fixed64,12,opt,name=skipped_from,json=skippedFrom,proto3" json:"skipped_from,omitempty"`
-	// Summary.history_id and Summary.final_retirement of that version, or 0 from an earlier release.
+	// Summary.history_id and Summary.final_retirement of that version.
 	HistoryId       uint64 `protobuf:"fixed64,13,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	FinalRetirement uint64 `protobuf:"varint,14,opt,name=final_retirement,json=finalRetirement,proto3" json:"final_retirement,omitempty"`
 	unknownFields   protoimpl.UnknownFields

@@ -107,7 +107,7 @@ type GatewayMessage struct {
 	MemberDigest uint64 `protobuf:"fixed64,33,opt,name=member_digest,json=memberDigest,proto3" json:"member_digest,omitempty"`
 	// With a hello after the claim: 16 bytes that only this gateway's disk can read.
 	LogMark []byte `protobuf:"bytes,9,opt,name=log_mark,json=logMark,proto3" json:"log_mark,omitempty"`
-	// With hello. Absent from version 1.
+	// With hello.
 	ProtocolVersion uint32 `protobuf:"varint,29,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// With the first hello: the gateway can push only after is_catalog_confirmed, or the reply to a second hello.
 	NeedsConfirmedCatalog bool `protobuf:"varint,10,opt,name=needs_confirmed_catalog,json=needsConfirmedCatalog,proto3" json:"needs_confirmed_catalog,omitempty"`
@@ -643,7 +643,7 @@ type HelloResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 in a hello_response that carries only a catalog.
 	UnixTime int64 `protobuf:"varint,1,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
-	// The store's unsigned catalog, if it is newer than the gateway's. Only for version 1, or if the chain is unsigned.
+	// The store's unsigned catalog, if it is newer than the gateway's. Only aggregators of 0.6.0 or earlier send it.
 	Catalog []byte `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// What the aggregator holds of the store's last request.
 	Upload *Progress `protobuf:"bytes,3,opt,name=upload,proto3" json:"upload,omitempty"`
@@ -657,7 +657,7 @@ type HelloResponse struct {
 	IsCatalogFollowing bool `protobuf:"varint,7,opt,name=is_catalog_following,json=isCatalogFollowing,proto3" json:"is_catalog_following,omitempty"`
 	// In the reply to a hello without log_mark: the store's last one that this aggregator process has received.
 	LogMark []byte `protobuf:"bytes,14,opt,name=log_mark,json=logMark,proto3" json:"log_mark,omitempty"`
-	// With unix_time. Absent from version 1.
+	// With unix_time.
 	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// In the reply to needs_confirmed_catalog: with any catalog that follows, the gateway has every edit that was
 	// acknowledged before its hello.

@@ -32,7 +32,7 @@ type UserData struct {
 	Entries map[string]*UserEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The sender has read from a majority of other nodes since its file was created.
 	HasCaughtUp bool `protobuf:"varint,3,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
-	// Set in a request for no entries, and in its reply. A node of 0.5.0 ignores this field and the next two.
+	// Set in a request for no entries, and in its reply.
 	IsProbe bool `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	// In a request: the sender's digest of each bucket. The reply has one page of the buckets that differ.
 	BucketDigests []uint64 `protobuf:"fixed64,5,rep,packed,name=bucket_digests,json=bucketDigests,proto3" json:"bucket_digests,omitempty"`

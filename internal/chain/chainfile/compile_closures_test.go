@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chaintest"
 )
 
 func TestClosureListWithoutAValueIsAnError(t *testing.T) {
@@ -56,7 +57,7 @@ func TestChangeOfRegionKeepsOnlyThePastClosuresOfBothRegions(t *testing.T) {
 func TestClosuresAreEncodedAsRules(t *testing.T) {
 	catalog := mustCompile(t, exampleFile+"closures: [{from: 2027-12-25}, {from: 2027-01-06, regions: [south]}]", nil)
 	removed := mustCompile(t, editExample("  - {id: S2", "#"), catalog)
-	for expectedCount, original := range map[int]*chain.Catalog{1: catalog, 2: catalog.ProjectFormat5()} {
+	for expectedCount, original := range map[int]*chain.Catalog{1: catalog, 2: chaintest.BuildUnsignedCatalog(catalog)} {
 		encoded, _ := chain.EncodeCatalog(original)
 		decoded, err := chain.DecodeCatalog(encoded)
 		if count := strings.Count(string(encoded), `"from":"2027-12-25"`); err != nil || count != expectedCount {

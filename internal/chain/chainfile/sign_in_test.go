@@ -10,7 +10,7 @@ sign_in: {issuer: "https://login.example.com", client_id: storesum, groups: [{id
 
 func TestSignInIsCentralAndNeedsFormat7(t *testing.T) {
 	catalog := mustCompile(t, exampleFile+signInSection, nil)
-	if catalog.Format != 7 || catalog.ForStore(0).SignIn != nil || catalog.ProjectFormat5().SignIn != nil {
+	if catalog.Format != 7 || catalog.ForStore(0).SignIn != nil {
 		t.Errorf("the format is %d, or a gateway's catalog has sign_in", catalog.Format)
 	}
 	if _, found := catalog.SignIn.FindGrant([]string{"other"}); found {

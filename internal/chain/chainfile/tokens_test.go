@@ -33,8 +33,5 @@ func TestNoEarlierFormatHasALimitedToken(t *testing.T) {
 		if err := catalog.UpgradeFormat(); err != nil || catalog.Format != 7 {
 			t.Errorf("token %+v gives format %d and error %v, expected format 7", token, catalog.Format, err)
 		}
-		if tokens := catalog.ProjectFormat5().AnalystTokens; len(tokens) > 0 {
-			t.Errorf("format 5 has the tokens %+v", tokens)
-		}
 	}
 }

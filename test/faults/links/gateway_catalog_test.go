@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/chaintest"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/wire"
@@ -67,7 +68,7 @@ func TestUpgradedGatewayGetsTheSignedCatalogOfItsRevision(t *testing.T) {
 		f.startAggregators(nil)
 		bundle := f.loadBundle("stores/S1")
 		client, installed := f.startObservedGateway(uplink.Config{
-			Dial: f.dialDirectly, Catalog: bundle.Catalog.ProjectFormat5(),
+			Dial: f.dialDirectly, Catalog: chaintest.BuildUnsignedCatalog(bundle.Catalog),
 		})
 		f.waitUntil("the gateway has a catalog", func() bool { return installed.Load() != nil })
 		if hash := installed.Load().Snapshot.HeadHash(); hash != bundle.Snapshot.HeadHash() {

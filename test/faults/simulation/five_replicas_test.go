@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chaintest"
 )
 
 func TestPromisesHoldWithFiveReplicas(t *testing.T) {
@@ -59,7 +60,7 @@ func (w *world) runSkippedCounter() {
 // Under an unsigned catalog five replicas use exclusion, as the previous release does. The signature ends that.
 func TestPromisesHoldWhileFiveReplicasEndExclusion(t *testing.T) {
 	runFewerSeeds(t, func(seed uint64) *scheduler {
-		w := newWorld(rand.New(rand.NewPCG(seed, 6)), getCatalogs()[5].ProjectFormat5(), false)
+		w := newWorld(rand.New(rand.NewPCG(seed, 6)), chaintest.BuildUnsignedCatalog(getCatalogs()[5]), false)
 		w.runFaults(func(w *world) { w.schedule(4*time.Second+w.drawDuration(15*time.Second), w.signCatalog) })
 		return w.scheduler
 	}, "ack", "answer", "exclusion saved", "catalog signed")
