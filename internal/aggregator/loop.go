@@ -63,7 +63,7 @@ func runQueued(queue <-chan func()) {
 // updateCore runs update under Node.mutex at once. Outside runCore it is for rare or bulky work, whose caller must
 // wait.
 func (n *Node) updateCore(update func()) {
-	defer n.flushLinks() // After the unlock, since it makes system calls.
+	defer n.flushLinks()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	update()

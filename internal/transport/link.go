@@ -92,8 +92,8 @@ func (l *Link) Queue(priority wire.Priority, message *wire.PeerMessage) {
 	}
 }
 
-// Flush sends the queued live messages together, without blocking.
-func (l *Link) Flush() { l.getConnection(TrafficLive).Flush() }
+// Flush sends the queued live messages together. It makes no system call, since the caller runs the core.
+func (l *Link) Flush() { l.getConnection(TrafficLive).FlushInBackground() }
 
 // IsTransferStalled reports whether backlog messages have waited, or been dropped, without any progress, although the
 // live connection is open. A peer that has just returned gets reconnectTime for its other connections.

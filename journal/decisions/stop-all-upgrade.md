@@ -17,6 +17,9 @@ The dialer also offers `h2`. An aggregator of 0.6.0 then shows its certificate, 
 | `log_mark`, or a summary's `history_id` | Neither precedes the claim, which already fences another gateway. |
 | **`GatewayInfo.catalog_format`: 7 against 8** | Chosen. Both send it in the first hello of each connection that can make a request. Tested with the real binaries. |
 
+**The outage.** Six aggregators with 24,000 stores and 10 days, all on 4 cores of a loaded machine and without gateways, in one run: 2.7 s from the signal to 0.6.0 until the first chain-wide answer of the new release, and 19 s until no sums were pending.
+The upgrade test's six stores take 0.5 s. A longer history is unmeasured.
+
 **Unsigned catalogs.** No node sends one any more, and `PUT /v1/admin/catalog` is gone. A chain that has one still runs, and its gateways sync if they have its revision. A node that has missed an edit waits for `cluster apply`, and says so.
 The check of a hello without a header stays, because a gateway's stored catalog can be unsigned.
 

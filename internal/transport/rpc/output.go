@@ -67,10 +67,16 @@ func (c *Conn) Send(message proto.Message) error {
 }
 
 // Flush starts to write the queued frames. It does not block, and makes at most one system call.
-func (c *Conn) Flush() {
+func (c *Conn) Flush() { c.startWriting(maxWriteBytes) }
+
+// FlushInBackground is Flush without a system call by the caller.
+func (c *Conn) FlushInBackground() { c.startWriting(0) }
+
+// startWriting leaves a queue of over maxInlineBytes to runWriter.
+func (c *Conn) startWriting(maxInlineBytes int) {
 	q := &c.output
 	q.mutex.Lock()
-	isWriter, isSmall := !q.isWriting && len(q.frames) > 0, len(q.frames) <= maxWriteBytes
+	isWriter, isSmall := !q.isWriting && len(q.frames) > 0, len(q.frames) <= maxInlineBytes
 	q.isWriting = q.isWriting || isWriter
 	q.mutex.Unlock()
 	if !isWriter {
