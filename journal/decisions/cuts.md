@@ -61,6 +61,8 @@ No step uses a clock, the register, or the number of sealers. The simulation che
 | 13 | A cut must cover every known id. | With a stream of `conflict_saved`, each barrier ends after a later marker, and no cut is sealed. | Only floors are required. `TestStreamOfRequestsStopsNoCut` |
 | 14 | A fetch backs off, and asks every replica for changes before a full frame. | Run, in 2 of 1,400 seeds. A reader that had lost a frame answered nothing for over 5 s with five replicas. | Only the first fetch after a frame backs off, and three replicas are asked. |
 | 15 | A fetch is repeated after 40 ms. | Run. A starting reader loaded two full frames. | 1 s after a fetch of a full one |
+| 16 | A reader applies a cut that covers its own, or else the floors. | Run, in 1 of 24,500 seeds. No later cut listed the reader's, and each full frame arrived after the floors had passed it. Under steady writes it would never have answered again. | A fetched frame is applied if the reader's cut is of no use. `TestFetchedFrameIsAppliedBehindTheFloors` |
+| 17 | A withdrawn offer can be followed by another at once. | Run, in 1 of 24,500 seeds. Two sealers sealed and withdrew over 9,000 cuts each in 6 s. By reading, a rival that counted as unresponsive blocked an offer, but did not defer the next. | Both rules ignore such a rival, and 20 ms follow a withdrawal. |
 
 I found a last one by reading my own code: the node recorded its own floor for a round that later reads could still join.
 
@@ -82,9 +84,12 @@ Real `replica`, storage, `control` and gateway code runs beside it, with two rea
 |---|---|
 | `TestPromisesHoldWithCuts` | All faults of `TestPromisesHoldUnderFaults`; slow frames and disks; restarts of a whole group; moves between any three or five nodes; faults just after a frame |
 | `TestPromisesHoldWithCompetingSealers` | Only short faults, fast clocks, reset stores and many markers, so that sealers compete |
-| `-cuts` | Every other workload, without the register: majority and total losses, skipped moves, old catalogs, repairs. Four scripts of `TestScenarios` then differ in timing or in the catalog's confirmation, which only these pages need. |
+| `-cuts` | Every other workload, without the register: majority and total losses, skipped moves, old catalogs, repairs. 100 seeds of each pass. Five scripts with fixed expectations differ, with no wrong answer: four of `TestScenarios`, and `TestSkippedMoveHidesNoLaterMajorityLoss`. By reading, the causes are timing and the catalog's confirmation, which only these pages need. |
 
 Each answer is checked against all earlier answers and acks, the gateway's cells, the reader's data, an owner's copy, and the replicas that have really been heard since the request. Each offered cut is compared with those that it covers. After the faults, every node must answer every store.
+
+24,500 new seeds of the two workloads had 32 million answers, 790,000 acks, 2 million cuts and 12,000 changes of members. None had an older or wrong answer.
+Two did not recover in time, which gave rules 16 and 17. Five failed by a fault of the harness: a reset store read a state that a checkpoint had synced, and the check of acks had not seen that sync.
 
 `TestPlantedCutBugsAreCaught` has 16 bugs in one build: the model's five (no barrier, covers ids heard during it, no marker, no quorum of floors, an earlier probe), the second reader's (a missed store is unavailable only once, `conflict_saved` does not wait, a majority of the members, a shard without a quorum is answered), and seven more.
 That reader's other two faults concern what HTTP replies reveal, which this package does not have.

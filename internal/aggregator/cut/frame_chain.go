@@ -59,10 +59,17 @@ func (c *frameChain) hasFrame(id ID) bool {
 		slices.ContainsFunc(c.staged, func(frame *Frame) bool { return frame.Cut.ID == id && c.isApplicable(frame) })
 }
 
+// isProgress reports whether the reader should apply the confirmed cut next. A fetched cut may not list the applied
+// one, and the floors may have passed it while it was loading. It is then the only start for the later frames.
+func (c *frameChain) isProgress(next *Cut, view *shardView) bool {
+	return view.isSuccessor(next, c.applied) ||
+		c.stallCount > 0 && !c.applied.Covers(next.ID) && !view.isQuorum(view.selectCovered(&c.applied.Stamp))
+}
+
 // takeNextFrame makes the cut of a staged frame the applied one and returns that frame, or returns nil.
 func (c *frameChain) takeNextFrame(view *shardView) *Frame {
 	index := slices.IndexFunc(c.staged, func(frame *Frame) bool {
-		return c.isApplicable(frame) && view.isConfirmed(frame.Cut.ID) && view.isSuccessor(frame.Cut, c.applied)
+		return c.isApplicable(frame) && view.isConfirmed(frame.Cut.ID) && c.isProgress(frame.Cut, view)
 	})
 	if index < 0 {
 		return nil

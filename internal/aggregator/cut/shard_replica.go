@@ -7,8 +7,12 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// retryDelay follows a failed publication, so that other replicas take over.
-const retryDelay = 500 * time.Millisecond
+const (
+	// retryDelay follows a failed publication, so that other replicas take over.
+	retryDelay = 500 * time.Millisecond
+	// withdrawalDelay follows a blocked offer, and bounds the rate of cuts whatever blocks them.
+	withdrawalDelay = 20 * time.Millisecond
+)
 
 // shardReplica connects the parts that a node runs for a shard of which it is a replica. None of them depends on the
 // node's reader, so a slow reader delays no ack.
@@ -167,7 +171,7 @@ func (r *shardReplica) publishNextCut() {
 func (r *shardReplica) hasFreshOffer(index int, now time.Duration) bool {
 	offer := r.view.statuses[index].Offer
 	return index != r.selfIndex && offer != nil && offer.ID != r.confirmed.ID && offer.Covers(r.confirmed.ID) &&
-		now < r.offers[index].seenAt+offerTimeout+2*r.node.GetRoundTrip()
+		now < r.offers[index].seenAt+offerTimeout+2*r.node.GetRoundTrip() && r.node.isResponsive(r.view.replicaIDs[index])
 }
 
 // getRank orders the replicas for a takeover.
@@ -279,7 +283,7 @@ func (r *shardReplica) advanceOffer(now time.Duration) {
 	case publication == publicationFailed:
 		r.publisher, r.retryAt = nil, now+retryDelay
 	case r.isOfferBlocked(now):
-		r.publisher = nil
+		r.publisher, r.retryAt = nil, now+withdrawalDelay
 	case publication != publicationDone || p.raised.isRunning:
 	case !p.hasSentFrame || p.base != r.confirmed.ID:
 		p.recordFrame(r.confirmed.ID)
