@@ -41,6 +41,7 @@ type coverageState struct {
 	// ClearingPositions has the end of the log at the last clearing of each day, while the log has earlier records.
 	ClearingPositions map[cell.Day]txlog.Position `json:"clearing_positions,omitempty"`
 	Removed           removedRanges               `json:"removed,omitempty"`
+	RemovalDays       daySet                      `json:"removal_days,omitempty"`
 	// EarliestTime is the earliest transaction time, in Unix seconds, or 0.
 	EarliestTime int64 `json:"earliest_time,omitempty"`
 	// EmptyStart is the start, in Unix seconds, of the last process that ran before the first transaction, or 0.

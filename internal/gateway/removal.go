@@ -154,7 +154,7 @@ func (e *engine) planRemoval(options RemovalOptions) (*removalPlan, error) {
 	}
 	for _, sale := range sales {
 		if plan.sales[sale.Day] == nil {
-			plan.sales[sale.Day] = &privacy.Removal{Day: sale.Day}
+			plan.sales[sale.Day] = &privacy.Removal{Day: sale.Day, FollowsRemoval: e.state.RemovalDays.contains(sale.Day)}
 		}
 		sale.Shopper = e.shoppers.selectCounted(sale.Shopper)
 		switch removal := plan.sales[sale.Day]; {
@@ -198,6 +198,7 @@ func (e *engine) applyRemoval(plan *removalPlan) error {
 		return err
 	}
 	e.state.Removed = mergeRanges(e.state.Removed, plan.ranges)
+	e.state.RemovalDays.addAll(plan.days)
 	e.oldestSegment = nil
 	if err := e.recountDays(plan.records); err != nil {
 		return err

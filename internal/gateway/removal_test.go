@@ -164,6 +164,26 @@ func TestRemovalOfFewCopiesWaitsForTheNextClose(t *testing.T) {
 	s.requireNetByDay(map[int]int64{0: 2000, 1: 3000}) // A settle at the store forces it.
 }
 
+// Half of the doubled day would differ from the result of the second removal by the last basket.
+func TestSecondRemovalFromADayRevealsNoBasket(t *testing.T) {
+	export := slices.Concat(newSales("a", 15, oneDay+9*time.Hour), newSales("b", 14, oneDay+9*time.Hour),
+		newSales("c", 1, oneDay+9*time.Hour))
+	s := newStoreWithExport(t, 0, export, repeatExport(export, 0))
+	for _, laneID := range []string{"a", "b", "c"} {
+		_, err := s.RemoveTransactions(RemovalOptions{Days: repeatOfDay1.Days, IDPrefix: repeatPrefix + laneID})
+		s.requireNoError(err)
+		s.syncCentral()
+		if footfall := s.sumCentralDay(1)[cell.Footfall]; footfall != 45 || !s.isFlagged(1) && laneID != "c" {
+			t.Fatalf("after lane %s, day 1 has the footfall %d, expected 45 and a flag", laneID, footfall)
+		}
+		s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+	}
+	if s.GetSummary().PostedLate == nil {
+		t.Error("no day is posted late, expected day 1")
+	}
+	s.requireNetByDay(map[int]int64{0: 2000, 1: 3000}) // A settle at the store forces it.
+}
+
 func TestRemovalChangesNothingIfItIsRefusedOrADryRun(t *testing.T) {
 	export := append(newSales("a", 30, oneDay+9*time.Hour), newVoid("void", "d0-0", oneDay+9*time.Hour))
 	copies := append(repeatExport(export, -time.Hour), newReturn("return", repeatPrefix+"a-0", oneDay+10*time.Hour, 5))

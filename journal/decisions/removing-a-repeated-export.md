@@ -29,6 +29,9 @@ The rule in `privacy/new_sums.go` works on ranks, and is sufficient for the sums
 The other 1,048 were skipped because the release of the copies had already exposed someone: an hour less its shifted copy can be one basket. No rule at the removal can undo that.
 These histories have 22 baskets, so most failures to keep an hour are hours near `k`.
 
+The rule forgot earlier removals, which no history had. A tester removed the copies of a doubled day lane by lane (15, 14 and 1 sales), and the second result less half of the first total was the last basket.
+A later removal from a day is now a correction, so such a day ends as posted late. Keeping the earlier sums in the model would keep it exact, and needs the positions of each removal.
+
 The model lacks the category cells and the breakdown. A lane that sells only its own categories could differ from their cells by one line. That is listed as a disclosure, like the forced release, and needs the local token too.
 
 ## Not done

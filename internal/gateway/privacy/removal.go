@@ -17,6 +17,8 @@ import (
 type Removal struct {
 	Day           cell.Day
 	Kept, Removed []*basket.Transaction
+	// FollowsRemoval is set if an earlier removal from Day has released sums, which canSubtract does not model.
+	FollowsRemoval bool
 }
 
 // releasedSale is the part of a sale that the cells hold.
@@ -52,7 +54,7 @@ func (r *run) removeSales(removal Removal) {
 		wire.Caveat_NEGATIVE_HOURLY_CATEGORY, wire.Caveat_NEGATIVE_DAILY_CATEGORY)
 	var separate []cell.Slot
 	dayKey, allSlots := getDayKey(removal.Day), slices.Sorted(maps.Keys(hourlySlots))
-	maySubtract := r.keepsThreshold(sales, allSlots...) && r.canSubtract(sales, nil)
+	maySubtract := !removal.FollowsRemoval && r.keepsThreshold(sales, allSlots...) && r.canSubtract(sales, nil)
 	for _, slot := range pooled {
 		if maySubtract && hourlySlots[slot] && r.keepsThreshold(sales, slot) && r.canSubtract(sales, append(separate, slot)) {
 			separate = append(separate, slot)
