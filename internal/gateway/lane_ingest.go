@@ -84,7 +84,9 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		}
 		member.isReplay = header.IsRestart || cursor.ClaimTime == 0
 		member.lane.claimTime = time.UnixMilli(cursor.ClaimTime)
-		watchedDays := e.findWatchedDays(cursor, header, reading).subtract(e.state.Watched.Days)
+		watchedDays := e.findWatchedDays(cursor, header, reading)
+		watchedDays.addAll(e.findUnexpectedFileDays(member, reading))
+		watchedDays = watchedDays.subtract(e.state.Watched.Days)
 		e.state.Watched.Days.addAll(watchedDays)
 		linkedIDs, err = e.ingestBatch(member, reading)
 		e.noteReplacedOutbox(cursor, header)

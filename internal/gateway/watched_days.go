@@ -99,6 +99,25 @@ func (e *engine) findWatchedDays(cursor lane.Cursor, header lane.Header, reading
 	return watched
 }
 
+// findUnexpectedFileDays returns the days on which member, if its lane has files and is not expected, has a new line
+// with a till's own id. Unlike a derived id, that does not show that the line is from a file.
+func (e *engine) findUnexpectedFileDays(member *batch, reading clockReading) (days daySet) {
+	header, replayedDays := &member.lane.header, e.getReplayedDays(reading)
+	for index := 0; header.HasFileSource && index < len(member.lines); index++ {
+		line := &member.lines[index]
+		day := e.getDay(line.Time.Unix())
+		if line.Err != nil || line.HasDerivedID || !replayedDays.Contains(day) || days.contains(day) ||
+			e.state.Watched.Days.contains(day) || slices.Contains(listExpectedLanes(e.store.Lanes, day), header.Lane) {
+			continue
+		}
+		// The ingest of the line reports an error again.
+		if existing, _ := e.findRepeated(new(e.shoppers.hashTransaction(line.Transaction)), ""); existing == nil {
+			days.add(day, day)
+		}
+	}
+	return days
+}
+
 // refreshWatchedDays is part of each release. It adds the days on which a lane with files is silent.
 func (e *engine) refreshWatchedDays() {
 	watched, reading := &e.state.Watched, e.clock.readTime()

@@ -308,6 +308,16 @@ func TestClaimWithFilesFlagsNoDayOnWhichItsLaneIsNotExpected(t *testing.T) {
 	s.requireUnverifiedDays("")
 }
 
+func TestNewLineOfALaneWithFilesFlagsADayOnWhichItIsNotExpected(t *testing.T) {
+	s := newLaneStore(t)
+	s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b"}, chain.Lane{ID: "c", From: new(getTestDay(4))})
+	s.tradeDays(0, 2)
+	lines := append(newSales("file", 20, 2*oneDay+10*time.Hour), s.a.lines[0]) // The last one is a duplicate of day 0.
+	s.sendThrough(&testOutbox{laneID: "c", id: "c1", hasFileSource: true}, lines...)
+	s.tradeDays(3, 3)
+	s.requireUnverifiedDays("2..2")
+}
+
 func TestWholeTotalsWithoutUnitsEndAMismatchOfUnits(t *testing.T) {
 	s := newWatchingStore(t)
 	s.tradeInBothLanes(oneDay + 9*time.Hour)
