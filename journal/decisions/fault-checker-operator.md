@@ -110,3 +110,15 @@ Each false gap was in the gateway's `cleared_refund_days`. Only seed 6203 was tr
 | `local --sites --slow-nodes --repair --seed 1041 --runs 6 --parallel 2 --faults 200`; commit 6c7a0af5 | 1,260 | 346,536 | 2, in seed 1044: an emptied node behind a 2 Mbit/s link was not ready in 40 s, and the checker's model allowed too few unverified days | 0 |
 | `local --sites --slow-nodes --repair --seed 1031 --runs 6 --parallel 3 --faults 200` | 1,247 | 300,854 | 1, from the checker, which did not know the caveat of a weekly rest (seed 1034) | 0 |
 | `local --sites --slow-nodes --repair --seed 1021 --runs 6 --parallel 3 --faults 200` | 1,305 | 294,589 | 0 | 0 |
+
+## Summary of the runs for 0.6.0
+
+Each was `local --faults 150`, with three or four at a time on 9 shared cores. Most had `--doubts`, and some `--repair`, `--sites` or `--slow-nodes`.
+[Runs](#runs) lists each. Of the [earlier commits' runs](checking-unverified-days.md#runs-of-earlier-commits), only one cut the power of separate machines.
+
+| Commits | Runs | Faults | Answers checked | Failed runs |
+|---|---|---|---|---|
+| 7625b6e0 and f8fc0fdc | 14 | 2,269 | 802,690 | 6 of the 7 with `--doubts`: 5 from an [open bug](../bugs/clearing-leaves-a-late-lanes-day-a-gap.md), a false gap, and 1 from a timeout of the checker's operator. One also had a flag that [the model lacks](../bugs/checker-lacks-the-windows-before-a-withheld-day.md). No figure was wrong. |
+| 520b33e3 and 7b6b9980 | 8 | 1,331 | 458,284 | 1, from an [open bug](../bugs/fenced-clone-omits-a-late-refund.md): a flag ended on the totals of later days. No figure was wrong. |
+| 90b703a1 to 8d794223 | 9 | 1,519 | 640,481 | 2, from the checker's model of a first day and of a slow relay clock |
+| 3825d738 to 1f328eed | 12 | 2,016 | 817,591 | 6, from gaps and conflicts whose documented remedy the checker's operator lacked |

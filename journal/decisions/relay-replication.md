@@ -63,3 +63,17 @@ The local fsync, the peer's and the gateway's run at once: an entry is readable 
 | 3,000 requests, on a busier disk | 1.45, 12.82 ms | 3.20, 20.20 ms |
 
 A sale with one copy gets 200 with `"copies": 1`, not 202: the released Go client takes 202 for an error, and would resend forever.
+
+## Runs that the manual of 0.6.0 listed
+
+`storesum bench store-failover --json`. At commit `5755679b`, three runs at once, each on 10 cores of an otherwise idle machine:
+
+| `--seed` | 7101 | 7102 | 7103 |
+|---|---|---|---|
+| Confirmed transactions, in 200 faults | 177,661 | 197,382 | 179,775 |
+| Lost, doubled, inexact days, wrong answers | 0 | 0 | 0 |
+| Longest till wait, ms | 771 | 821 | 811 |
+| p99 through a relay, and direct, ms | 3.84, 2.35 | 3.91, 2.58 | 3.81, 2.27 |
+| Longest wait for two copies, ms | 849 | 1,359 | 1,260 |
+| Confirmed with one copy, and of those between faults | 80%, 21% | 76%, 12% | 81%, 28% |
+| Days with late postings, and their baskets | 9 of 11, 6,968 | 9 of 12, 16,612 | 9 of 11, 5,674 |

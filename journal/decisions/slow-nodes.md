@@ -43,3 +43,18 @@ The drain under `throttle` got worse in this run, and better (2.30 to 1.17 s) in
 At 858b181a the page p99 was 18.5, 15.1 and 17.8 ms without a fault, 16.4 and 17.6 under `throttle`, 26.7 and 16.8 under `delay`, and **517** and 24.3 under `narrow`. The time for a third run of each fault was lacking.
 So the single run above was not representative of `narrow`. The slow run's pages were not saved. A run has under 1,000 pages, so fewer than ten decide its p99.
 Those that reach the node between the jam and its mark would be enough, but that is a guess: keep `slowest_pages` when repeating it.
+
+## Runs that the manual of 0.6.0 listed
+
+On one idle machine of 32 cores, `storesum bench storm-hour --days 14` gave these figures, with each run listed or as the range of three. Sites are `--site-round-trips 30ms,50ms,70ms`. No page was refused.
+
+| Case | Page p99, ms | Drain, s | Release to visible p99, s |
+|---|---|---|---|
+| One site | 18.5, 15.1, 17.8 | 0.69, 0.71, 0.67 | 0.44, 0.37, 0.37 |
+| One site, `--fault throttle` | 16.4, 17.6 | 1.57, 1.87 | 0.58, 0.61 |
+| One site, `--fault delay` | 26.7, 16.8 | 0.94, 0.91 | 0.80, 0.88 |
+| One site, `--fault narrow` | **517**, 24.3 | 0.77, 0.89 | 0.63, 0.73 |
+| Sites, `--window 8s` | 64 | 1.5 | 0.83 |
+| Sites, `--fault kill`. The site is ready 1.2 to 1.8 s after its restart. | 83 to 84 | 0.52 to 0.66 | 0.36 to 0.42 |
+
+The rows of one site are of commit 858b181a, with `--check-every 25`. The target for a slow node is twice the p99 without it, which one run of `narrow` missed.
