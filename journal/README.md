@@ -275,6 +275,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Scale-out on separate machines](decisions/scale-out.md)
 - [Figures of the second release](decisions/second-release-figures.md)
 - [What the fixes of 0.6.0 cost](decisions/cost-of-the-fixes-of-0.6.0.md)
+- [The fixes of 0.6.0](decisions/fixes-of-0.6.0.md)
 
 ### Source layout and packaging
 
