@@ -72,7 +72,7 @@ Costs, on a loaded machine:
 
 - Deferral lowers the share of sales with a daily category from 85.7% to 85.0% at 1,000 reference baskets.
 - At 2,400 stores with synthetic weekly cells, a table of last week's categories with one comparison takes 1.1 ms of CPU, and 0.4 ms without those cells. Three weeks take 2.3 and 1.2 ms.
-  Each of five sides reads its left-out stores again. Deriving each side from the one before it, as the daily sums do, should halve the difference, and is not built.
+  Each of five sides reads its left-out stores again. [Running totals](columnar-path.md) have since removed that for the presets.
 - Each close certifies a second graph, for the core rows. Its time was not measured.
 
 ## Open
