@@ -32,3 +32,26 @@ first dropped day requests a checkpoint. If its merges precede the scrubber, the
 from their intact mappings, and nothing is left to report. A scrubber delayed by 150 ms a day reproduced it: 2 days were
 reported, and the other 4 had new files. The test was wrong. It now requires for each segment a report or, if it was
 deleted, a checkpointed successor. It passes with the delayed scrubber, and fails with none.
+
+## Where the suite's time went at 0.6.0, and directories in memory
+
+`.ci/run` took 25 to 29 minutes, and two runs had failed on the fault cases' timeouts. With `TMPDIR` on a tmpfs, the same suite passed whole at a load average of 80 to 100 on 32 cores.
+That fits the earlier finding that 20 ms of fsync delay slows the two failed cases to 47 and 69 s. The failed run itself cannot be repeated, so its cause stays inferred.
+
+| Package, on the tmpfs and the loaded machine | Wall, s | CPU, s |
+|---|---|---|
+| `faults/cases` | 349 | 1,640 |
+| `faults/checker` | 161 | 860 |
+| `upgrade` | 87 | 930 |
+| `analyst` | 100 | 320 |
+| `gateway` | 61 | 195 |
+
+The work is a few minutes of 32 cores. The rest was three packages at a time, and under the race detector a few serial packages: `gateway` took over 8 minutes and `sums` 7, on one core each.
+
+| Change | Why not otherwise |
+|---|---|
+| Clusters keep their directories in `/dev/shm`, if it has 8 GiB | A killed process loses no unsynced write on any file system, so no fault is lighter. Unit tests stay on the disk: a tmpfs never reuses an inode number, which the watcher must meet. |
+| Unit tests run first, and then five packages of clusters, slowest first | Together they would add their load to the clusters' timeouts. |
+| Three serial packages run as four processes each | `t.Parallel` in 800 tests would disturb those that measure the heap. |
+
+No timeout, seed or workload changed. One run of the fault checker failed at a load average of 170: two survivors took 5 s to exclude a killed node, and the next fault came before they had finished.

@@ -314,7 +314,8 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 		fmt.Fprintf(writer, "%s: its backup has days of %s that the other replicas lack. Restore those too, or keep their "+
 			"history by restarting every restored node on an empty disk.\n\n", s.Node, strings.Join(s.ForkedStores, ", "))
 	}
-	if len(s.WritesWaitFor) > 0 {
+	// A peer of another release is running, and --lost would split the cluster.
+	if len(s.WritesWaitFor) > 0 && len(s.listRefusedPeers()) == 0 {
 		fmt.Fprintf(writer, "%s: writes wait for %s. Start it, or remove it with --lost if its disk is gone. "+
 			"Until then stores keep recording, and appear disconnected.\n\n", s.Node, strings.Join(s.WritesWaitFor, " or "))
 	}
