@@ -90,6 +90,7 @@ Each answer is checked against all earlier answers and acks, the gateway's cells
 
 24,500 new seeds of the two workloads had 32 million answers, 790,000 acks, 2 million cuts and 12,000 changes of members. None had an older or wrong answer.
 Two did not recover in time, which gave rules 16 and 17. Five failed by a fault of the harness: a reset store read a state that a checkpoint had synced, and the check of acks had not seen that sync.
+With those three fixed, 10,500 further seeds all passed.
 
 `TestPlantedCutBugsAreCaught` has 16 bugs in one build: the model's five (no barrier, covers ids heard during it, no marker, no quorum of floors, an earlier probe), the second reader's (a missed store is unavailable only once, `conflict_saved` does not wait, a majority of the members, a shard without a quorum is answered), and seven more.
 That reader's other two faults concern what HTTP replies reveal, which this package does not have.
