@@ -16,6 +16,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/privacy/privacytest"
 	"github.com/storesum/storesum/internal/wire"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 var weekSeedCount = flag.Int("week-seed-count", 40, "-seed-count for the rank test of replayed weeks")
@@ -35,7 +36,7 @@ type replayedWeek struct {
 	catalog               *chain.Catalog
 	shopperCount          int
 	steps                 []step
-	sales                 []*transaction
+	sales                 []*Transaction
 	hasFault, losesPushes bool
 	// hasPartialReplays lets a replay omit sales.
 	hasPartialReplays bool
@@ -47,13 +48,13 @@ type replayedWeek struct {
 
 func generateReplayedWeek(seed uint64) *replayedWeek {
 	random := rand.New(rand.NewPCG(seed, 3))
-	minShoppers := pickOne(random, 2, 3, 3)
+	minShoppers := PickOne(random, 2, 3, 3)
 	w := &replayedWeek{random: random, catalog: compileWeeklyCatalog(minShoppers, seed%2 == 1),
 		shopperCount: minShoppers + 3 + random.IntN(6), hasPartialReplays: seed%4 == 0}
 	firstDay := 3 + random.IntN(2)
 	for day := firstDay; day <= 7; day++ {
 		for hour := range 4 {
-			now := time.Duration(day)*oneDay + time.Duration(9+hour)*time.Hour + 30*time.Minute
+			now := time.Duration(day)*OneDay + time.Duration(9+hour)*time.Hour + 30*time.Minute
 			saleCount := random.IntN(minShoppers + 4)
 			if hour == 0 { // No release is forced by 24 idle hours, and the first day has a version.
 				saleCount = max(saleCount, 1) + max(0, 2*minShoppers-len(w.sales))
@@ -64,23 +65,23 @@ func generateReplayedWeek(seed uint64) *replayedWeek {
 			}
 		}
 	}
-	now := 7*oneDay + 14*time.Hour
+	now := 7*OneDay + 14*time.Hour
 	w.steps = append(w.steps, step{time: now, action: actionReplay, transactions: w.sales},
-		step{time: now, action: actionCloseDays, days: newDaySet(0, 6)})
+		step{time: now, action: actionCloseDays, days: NewDaySet(0, 6)})
 	return w
 }
 
 func (w *replayedWeek) addSales(now, tillTime time.Duration, saleCount int) {
 	firstIndex := len(w.sales)
 	for range saleCount {
-		sale := &transaction{Key: fmt.Sprint("t", len(w.sales)), Type: pos.Sale, Time: tillTime}
+		sale := &Transaction{Key: fmt.Sprint("t", len(w.sales)), Type: pos.Sale, Time: tillTime}
 		shopper := basket.Shopper(w.random.IntN(w.shopperCount + 1))
 		if shopper != basket.Anonymous {
 			sale.Shopper = fmt.Sprint("s", shopper)
 		}
 		sale.Lines = make([]pos.Item, 1+w.random.IntN(2))
 		for index := range sale.Lines {
-			category := fmt.Sprintf("d%dc%d", pickOne(w.random, 0, 0, 0, 1, 2), w.random.IntN(3))
+			category := fmt.Sprintf("d%dc%d", PickOne(w.random, 0, 0, 0, 1, 2), w.random.IntN(3))
 			sale.Lines[index] = pos.Item{Category: category, AmountCents: 1 + w.random.Int64N(1500)}
 			w.lines, w.shoppers = append(w.lines, &sale.Lines[index]), append(w.shoppers, shopper)
 			w.baskets = append(w.baskets, len(w.sales))
@@ -97,7 +98,7 @@ func (w *replayedWeek) addFaults(now time.Duration) {
 	}
 	switch w.random.IntN(16) {
 	case 0, 1:
-		addStep(step{action: pickOne(w.random, faultEmptyDisk, faultOldDisk)})
+		addStep(step{action: PickOne(w.random, faultEmptyDisk, faultOldDisk)})
 		w.hasFault, w.losesPushes = true, false
 	case 2:
 		addStep(step{action: actionLosePushes})
@@ -111,11 +112,11 @@ func (w *replayedWeek) addFaults(now time.Duration) {
 		addStep(step{action: actionTakeSnapshot})
 	}
 	if w.hasFault && w.random.IntN(3) == 0 {
-		share := pickOne(w.random, 0.7, 0.95, 1)
-		addStep(step{action: actionReplay, transactions: slices.DeleteFunc(slices.Clone(w.sales), func(*transaction) bool {
+		share := PickOne(w.random, 0.7, 0.95, 1)
+		addStep(step{action: actionReplay, transactions: slices.DeleteFunc(slices.Clone(w.sales), func(*Transaction) bool {
 			return w.hasPartialReplays && w.random.Float64() > share
 		})})
-		addStep(step{action: actionCloseDays, days: pickOne(w.random, 0, newDaySet(0, getDay(now)-1))})
+		addStep(step{action: actionCloseDays, days: PickOne(w.random, 0, NewDaySet(0, GetDay(now)-1))})
 	}
 }
 
@@ -134,7 +135,7 @@ func (w *replayedWeek) tracePushes() (traced []tracedPush) {
 		for _, line := range tagged {
 			line.Units, tag = line.Units+tag, 5*tag
 		}
-		for pushIndex, push := range observeSteps(w.catalog, w.steps, 8*oneDay+7*time.Hour) {
+		for pushIndex, push := range observeSteps(w.catalog, w.steps, 8*OneDay+7*time.Hour) {
 			if firstIndex == 0 {
 				traced = append(traced, tracedPush{push, map[cell.Key][]int64{}})
 			}
@@ -154,7 +155,7 @@ func (w *replayedWeek) tracePushes() (traced []tracedPush) {
 				cents -= coefficient * w.lines[index].AmountCents
 			}
 			if cents != 0 || len(push.coefficients[c.Key]) != len(w.lines) {
-				requireNoError(newViolation("untraced_cell", "%s: %+v", formatTime(push.time), c))
+				RequireNoError(NewViolation("untraced_cell", "%s: %+v", FormatTime(push.time), c))
 			}
 		}
 	}
@@ -224,13 +225,13 @@ func (w *replayedWeek) checkCombinations(counters map[string]int) {
 	listSums := func(sums map[string][]int64) [][]int64 { return slices.Collect(maps.Values(sums)) }
 	minShoppers := w.catalog.Privacy.MinShoppers
 	if exposed, found := privacytest.FindExposedShoppers(listSums(savedSums), w.shoppers, minShoppers); found {
-		requireNoError(newViolation("exposed_shoppers", "a combination of saved versions covers only %v", exposed))
+		RequireNoError(NewViolation("exposed_shoppers", "a combination of saved versions covers only %v", exposed))
 	}
 	if w.hasPartialReplays || minShoppers == 2 {
 		return
 	}
 	if exposed, found := privacytest.FindSplitBaskets(listSums(allSums), w.shoppers, w.baskets, 2); found {
-		requireNoError(newViolation("split_basket", "a combination with lost versions splits a basket of %v", exposed))
+		RequireNoError(NewViolation("split_basket", "a combination with lost versions splits a basket of %v", exposed))
 	}
 }
 
@@ -255,9 +256,9 @@ func countCases(counters map[string]int, saved, push tracedPush) {
 // gateway. Odd seeds have a lane.
 func TestNoCombinationWithReplayedLinesExposesFewShoppers(t *testing.T) {
 	var completeCount atomic.Int64
-	runSeeds(t, listSeeds(*weekSeedCount), func(seed uint64) (map[string]int, error) {
+	RunSeeds(t, ListSeeds(*weekSeedCount), func(seed uint64) (map[string]int, error) {
 		counters := map[string]int{}
-		err := catchFailure(func() { generateReplayedWeek(seed).checkCombinations(counters) })
+		err := CatchFailure(func() { generateReplayedWeek(seed).checkCombinations(counters) })
 		completeCount.Add(int64(counters["all_cases"]))
 		return counters, err
 	}, func(t *testing.T, seed uint64, err error) {

@@ -3,13 +3,15 @@ package recovery
 import (
 	"fmt"
 	"testing"
+
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 // These seeds are outside the default range. journal/decisions/signed-balance.md describes their histories.
 
 func checkSeed(t *testing.T, seed uint64) {
 	t.Helper()
-	if err := newRunner(newGenerator(seed).generateUntil(totalDayCount*oneDay), nil).runHistory(); err != nil {
+	if err := newRunner(newGenerator(seed).generateUntil(totalDayCount*OneDay), nil).runHistory(); err != nil {
 		t.Errorf("seed %d: %v", seed, err)
 	}
 }

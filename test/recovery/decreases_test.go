@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/vfs/memfs"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 const (
@@ -33,15 +34,15 @@ type decreaseRunner struct {
 	*failoverRunner
 	backup *storeBackup
 	// checked has the sums of each day as of its last check that passed.
-	checked version
+	checked Version
 	// overtakingReturns were in a release of a gateway that lacked their sales.
-	overtakingReturns map[*transaction]bool
+	overtakingReturns map[*Transaction]bool
 	// importedReturnDays have an imported return.
-	importedReturnDays daySet
+	importedReturnDays DaySet
 }
 
 func TestRandomLossesLowerNoAmountWithoutAVoid(t *testing.T) {
-	runSeeds(t, listSeeds(*failoverSeedCount), func(seed uint64) (map[string]int, error) {
+	RunSeeds(t, ListSeeds(*failoverSeedCount), func(seed uint64) (map[string]int, error) {
 		r := newDecreaseRunner(seed, nil)
 		return r.counters, r.runHistory()
 	}, func(t *testing.T, seed uint64, err error) {
@@ -59,27 +60,27 @@ func TestImportedReturnAfterAJointRestoreLowersNoMeasure(t *testing.T) {
 }
 
 func newDecreaseRunner(seed uint64, trace io.Writer) *decreaseRunner {
-	r := &decreaseRunner{failoverRunner: newFailoverRunner(seed, trace), overtakingReturns: map[*transaction]bool{}}
+	r := &decreaseRunner{failoverRunner: newFailoverRunner(seed, trace), overtakingReturns: map[*Transaction]bool{}}
 	r.losesOutboxes, r.faultRate, r.maxReceiptCount = false, min(r.faultRate, 0.1), min(r.maxReceiptCount, 24)
 	r.checkChange = r.checkDecreases
 	return r
 }
 
 func (r *decreaseRunner) runHistory() error {
-	return catchFailure(func() {
+	return CatchFailure(func() {
 		r.startMachine(r.machines[0])
-		for r.now < 4*window {
-			interval := r.pickDuration(pickOne(r.random, time.Hour, maxStepInterval, maxStepInterval))
+		for r.now < 4*Window {
+			interval := r.PickDuration(PickOne(r.Random, time.Hour, maxStepInterval, maxStepInterval))
 			r.now += interval
 			r.addReceipts(min(interval, 40*time.Minute))
 			for _, m := range r.machines {
 				r.runMachine(m)
 			}
-			if m := pickOne(r.random, r.machines[:]...); m.gateway != nil && r.drawEvent(0.3) {
-				r.runAction(m, pickOne(r.random,
+			if m := PickOne(r.Random, r.machines[:]...); m.gateway != nil && r.DrawEvent(0.3) {
+				r.runAction(m, PickOne(r.Random,
 					actionBackUpStore, actionBackUpStore, faultJointRestore, faultDirectorySwap, inputImportedLines))
 			}
-			for r.drawEvent(r.faultRate) {
+			for r.DrawEvent(r.faultRate) {
 				r.injectMachineFault()
 			}
 		}
@@ -90,7 +91,7 @@ func (r *decreaseRunner) runAction(m *machine, kind action) {
 	if kind == faultJointRestore && r.backup == nil {
 		return
 	}
-	r.writeTrace("%s: %s, machine %s", formatTime(r.now), kind, m.name)
+	r.writeTrace("%s: %s, machine %s", FormatTime(r.now), kind, m.name)
 	r.counters[string(kind)]++
 	switch kind {
 	case actionBackUpStore:
@@ -120,8 +121,8 @@ func (r *decreaseRunner) markFalseClaims(restored outbox) {
 
 // swapDirectory empties or restores the directory of m during a write, which fails.
 func (r *decreaseRunner) swapDirectory(m *machine) {
-	m.machineImage = machineImage{received: map[*transaction]bool{}}
-	if r.backup != nil && r.drawEvent(0.5) {
+	m.machineImage = machineImage{received: map[*Transaction]bool{}}
+	if r.backup != nil && r.DrawEvent(0.5) {
 		m.machineImage, r.backup = r.backup.machineImage, nil
 	}
 	replacement := *memfs.New(m.files)
@@ -130,17 +131,17 @@ func (r *decreaseRunner) swapDirectory(m *machine) {
 		return syscall.EIO
 	})
 	if _, err := m.gateway.MarkUnverified(gateway.ImportMark{}); err == nil {
-		requireNoError(errors.New("the write to the detached directory succeeded"))
+		RequireNoError(errors.New("the write to the detached directory succeeded"))
 	}
 }
 
 // importLines imports a sale and an unlinked return of yesterday, which no outbox has. Nothing refers to either.
 func (r *decreaseRunner) importLines(m *machine) {
 	for _, kind := range []pos.Type{pos.Sale, pos.Return} {
-		added := r.addBasket(kind, max(r.now-oneDay, 0))
-		r.receipts = r.receipts[:len(r.receipts)-1]
-		added.Key = "imported-" + added.Key + "-" + string(kind) + formatTime(r.now)
-		line := buildLine(added.transaction)
+		added := r.AddBasket(kind, max(r.now-OneDay, 0))
+		r.Receipts = r.Receipts[:len(r.Receipts)-1]
+		added.Key = "imported-" + added.Key + "-" + string(kind) + FormatTime(r.now)
+		line := buildLine(added.Transaction)
 		line.Number = 1
 		report, err := m.gateway.Ingest([]pos.Line{line}, true)
 		if errors.Is(err, gateway.ErrMarkNotCopied) {
@@ -151,13 +152,13 @@ func (r *decreaseRunner) importLines(m *machine) {
 			report, err = m.gateway.Ingest([]pos.Line{line}, true)
 		}
 		if !errors.Is(err, gateway.ErrMarkNotCopied) {
-			requireNoError(err)
+			RequireNoError(err)
 		}
 		if report.Accepted == 1 {
-			r.journal, m.received[added.transaction] = append(r.journal, added.transaction), true
+			r.journal, m.received[added.Transaction] = append(r.journal, added.Transaction), true
 			r.counters["imported_"+string(kind)]++
 			if kind == pos.Return {
-				r.importedReturnDays |= newDaySet(getDay(added.Time), getDay(added.Time))
+				r.importedReturnDays |= NewDaySet(GetDay(added.Time), GetDay(added.Time))
 			}
 		}
 	}
@@ -168,31 +169,31 @@ func (r *decreaseRunner) importLines(m *machine) {
 // lower by those returns alone, and must be back once it is final.
 // Cells have no ids, so on a flagged day an imported return can pass for the replay of a lost one. The checksum may
 // then be lower if neither the cents nor the units are, and must be back once the flag ends.
-func (r *decreaseRunner) checkDecreases(previous, current *version) {
+func (r *decreaseRunner) checkDecreases(previous, current *Version) {
 	voided, overtaking := r.sumVoidedChecksums(), r.sumOvertakingChecksums()
-	for _, group := range current.groups {
-		days := current.extendToGroups(previous.extendToGroups(group))
-		before, after := r.checked.sumDays(days), current.sumDays(days)
+	for _, group := range current.Groups {
+		days := current.ExtendToGroups(previous.ExtendToGroups(group))
+		before, after := r.checked.SumDays(days), current.SumDays(days)
 		var allowance, relinkAllowance int64
-		for _, day := range days.listDays() {
+		for _, day := range days.ListDays() {
 			allowance += voided[day]
-			if days&^current.finalDays != 0 {
+			if days&^current.FinalDays != 0 {
 				relinkAllowance += overtaking[day]
 			}
 		}
-		sales, paid := after.sales.subtract(before.sales), after.refundsPaid.subtract(before.refundsPaid)
-		permanentCount, _, salesChecksum := sales.splitUnits()
-		_, _, paidChecksum := paid.splitUnits()
+		sales, paid := after.Sales.Subtract(before.Sales), after.RefundsPaid.Subtract(before.RefundsPaid)
+		permanentCount, _, salesChecksum := sales.SplitUnits()
+		_, _, paidChecksum := paid.SplitUnits()
 		hasLowerPaid := paidChecksum < -allowance
-		mayBeReplaced := days&current.flaggedDays&r.importedReturnDays != 0 && min(paid.cents, paid.units) >= 0
+		mayBeReplaced := days&current.FlaggedDays&r.importedReturnDays != 0 && min(paid.Cents, paid.Units) >= 0
 		if permanentCount < 0 || salesChecksum < -allowance || paidChecksum < -allowance-relinkAllowance && !mayBeReplaced {
-			requireNoError(newViolation("amount_falls_without_a_void", "days %v change by sales %v and refunds paid %v",
+			RequireNoError(NewViolation("amount_falls_without_a_void", "days %v change by sales %v and refunds paid %v",
 				days, sales, paid))
 		}
-		for _, day := range days.listDays() {
-			r.checked.days[day].sales = current.days[day].sales
+		for _, day := range days.ListDays() {
+			r.checked.Days[day].Sales = current.Days[day].Sales
 			if !hasLowerPaid {
-				r.checked.days[day].refundsPaid = current.days[day].refundsPaid
+				r.checked.Days[day].RefundsPaid = current.Days[day].RefundsPaid
 			}
 		}
 		r.counters["decrease_checks"]++
@@ -201,7 +202,7 @@ func (r *decreaseRunner) checkDecreases(previous, current *version) {
 
 // sumOvertakingChecksums updates overtakingReturns, and returns their checksums by the day of payment.
 func (r *decreaseRunner) sumOvertakingChecksums() map[int]int64 {
-	byKey, sums := map[string]*transaction{}, map[int]int64{}
+	byKey, sums := map[string]*Transaction{}, map[int]int64{}
 	for _, t := range r.journal {
 		byKey[t.Key] = t
 		sale := byKey[t.OriginalKey]
@@ -212,8 +213,8 @@ func (r *decreaseRunner) sumOvertakingChecksums() map[int]int64 {
 			r.overtakingReturns[t] = true
 		}
 		if r.overtakingReturns[t] {
-			_, _, checksum := sumLines(t.Lines...).splitUnits()
-			sums[getDay(t.Time)] += checksum
+			_, _, checksum := SumLines(t.Lines...).SplitUnits()
+			sums[GetDay(t.Time)] += checksum
 		}
 	}
 	return sums
@@ -221,7 +222,7 @@ func (r *decreaseRunner) sumOvertakingChecksums() map[int]int64 {
 
 // sumVoidedChecksums returns, by day, the checksums of the lines that a void can take out of that day.
 func (r *decreaseRunner) sumVoidedChecksums() map[int]int64 {
-	parts, sums := map[string][]*transaction{}, map[int]int64{}
+	parts, sums := map[string][]*Transaction{}, map[int]int64{}
 	for _, t := range r.journal {
 		parts[t.Key], parts[t.ReceiptKey] = append(parts[t.Key], t), append(parts[t.ReceiptKey], t)
 	}
@@ -230,9 +231,9 @@ func (r *decreaseRunner) sumVoidedChecksums() map[int]int64 {
 			continue
 		}
 		for _, part := range parts[void.OriginalKey] {
-			_, _, checksum := sumLines(part.Lines...).splitUnits()
-			sums[getDay(part.Time)] += checksum
-			sums[getDay(void.Time)] += checksum // Its refund can be replaced.
+			_, _, checksum := SumLines(part.Lines...).SplitUnits()
+			sums[GetDay(part.Time)] += checksum
+			sums[GetDay(void.Time)] += checksum // Its refund can be replaced.
 		}
 	}
 	return sums

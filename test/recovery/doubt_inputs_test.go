@@ -13,6 +13,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/refusal"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 const (
@@ -39,25 +40,25 @@ var doubtInputs = []action{
 
 // addSale adds a sale to the journal. Nothing refers to it, and no lane has it yet. Its amount is unique, so that
 // no other sale can make totals that count it agree.
-func (r *doubtRunner) addSale(sinceStart time.Duration) *transaction {
-	sale := &transaction{Key: fmt.Sprint("extra-", len(r.journal)), Type: pos.Sale, Time: sinceStart,
-		Lines: []pos.Item{{Category: categories[0], Units: 1, AmountCents: int64(len(r.journal))}}}
+func (r *doubtRunner) addSale(sinceStart time.Duration) *Transaction {
+	sale := &Transaction{Key: fmt.Sprint("extra-", len(r.journal)), Type: pos.Sale, Time: sinceStart,
+		Lines: []pos.Item{{Category: Categories[0], Units: 1, AmountCents: int64(len(r.journal))}}}
 	r.journal = append(r.journal, sale)
 	return sale
 }
 
-func (r *doubtRunner) addUnsentSale(day int) *transaction {
-	r.lackingDays |= newDaySet(day, day)
-	return r.addSale(time.Duration(day)*oneDay + time.Hour)
+func (r *doubtRunner) addUnsentSale(day int) *Transaction {
+	r.lackingDays |= NewDaySet(day, day)
+	return r.addSale(time.Duration(day)*OneDay + time.Hour)
 }
 
 // addInput draws one of kinds. m is running, and the lane that is always connected reaches it.
 func (r *doubtRunner) addInput(m *machine, kinds ...action) {
-	kind, pastDay := pickOne(r.random, kinds...), getDay(r.now)-1-r.random.IntN(pickOne(r.random, 2, 3*windowDays))
+	kind, pastDay := PickOne(r.Random, kinds...), GetDay(r.now)-1-r.Random.IntN(PickOne(r.Random, 2, 3*WindowDays))
 	if pastDay < 1 {
 		return
 	}
-	r.writeTrace("%s: %s at %s, past day %d", formatTime(r.now), kind, m.name, pastDay)
+	r.writeTrace("%s: %s at %s, past day %d", FormatTime(r.now), kind, m.name, pastDay)
 	r.counters[string(kind)]++
 	switch kind {
 	case inputCorrectedLine, inputRejectedLine:
@@ -70,14 +71,14 @@ func (r *doubtRunner) addInput(m *machine, kinds ...action) {
 		r.importSale(m, pastDay, kind == inputCutImport)
 	case inputRefusedImport:
 		sale := r.addUnsentSale(pastDay)
-		requireValue(m.gateway.ReportRejections([]gateway.RejectedReceipt{{ID: sale.Key, Day: toDate(pastDay)}}))
+		RequireValue(m.gateway.ReportRejections([]gateway.RejectedReceipt{{ID: sale.Key, Day: ToDate(pastDay)}}))
 	case inputMismatch:
 		r.addUnsentSale(pastDay)
 		r.sendTotals(m, pastDay)
 	case inputTotals:
 		r.sendTotals(m, pastDay)
 	case inputClearing:
-		requireValue(m.gateway.ClearGaps(toDate(pastDay), toDate(pastDay)))
+		RequireValue(m.gateway.ClearGaps(ToDate(pastDay), ToDate(pastDay)))
 	case inputLaneDeletion:
 		r.deleteLane(m)
 	case inputDirectPost:
@@ -90,19 +91,19 @@ func (r *doubtRunner) addInput(m *machine, kinds ...action) {
 func (r *doubtRunner) addRejectedLine(m *machine, isCorrected bool) {
 	sale := r.addSale(r.now)
 	wrong := buildLine(sale)
-	wrong.Time = wrong.Time.Add(pickOne(r.random, 2*oneDay, -window-oneDay, -400*oneDay))
-	wrong = pickOne(r.random, wrong, wrong, buildMalformedLine(sale))
-	wrong.ID = pickOne(r.random, sale.Key, "wrong-"+sale.Key)
+	wrong.Time = wrong.Time.Add(PickOne(r.Random, 2*OneDay, -Window-OneDay, -400*OneDay))
+	wrong = PickOne(r.Random, wrong, wrong, buildMalformedLine(sale))
+	wrong.ID = PickOne(r.Random, sale.Key, "wrong-"+sale.Key)
 	lines := []relayLine{{Line: wrong, confirmedAt: r.now}}
 	if isCorrected {
 		lines = append(lines, relayLine{Line: buildLine(sale), recorded: sale, confirmedAt: r.now})
 	} else {
-		r.lackingDays |= newDaySet(getDay(r.now), getDay(r.now))
+		r.lackingDays |= NewDaySet(GetDay(r.now), GetDay(r.now))
 	}
 	r.confirmWithCopy(lines...)
 	r.relays[0].deliverBatch(m, r.now, unlimitedLineCount)
 	if isCorrected {
-		requireValue(m.gateway.ResolveRejections([]string{wrong.ID}))
+		RequireValue(m.gateway.ResolveRejections([]string{wrong.ID}))
 	}
 }
 
@@ -115,14 +116,14 @@ func (r *doubtRunner) postDirectly(m *machine) {
 	if _, err := m.gateway.Ingest([]pos.Line{line}, false); refusal.GetCode(err) != refusal.Conflict {
 		panic(fmt.Sprintf("a direct post returns %v, expected a conflict", err))
 	}
-	entries := requireValue(m.gateway.ListRejected())
+	entries := RequireValue(m.gateway.ListRejected())
 	switch {
-	case r.drawEvent(0.5):
+	case r.DrawEvent(0.5):
 		r.confirmWithCopy(relayLine{Line: buildLine(sale), recorded: sale, confirmedAt: r.now})
 	case len(r.journal)%2 == 0 && r.resubmitEntry(m, entries[len(entries)-1].Sequence):
 		m.received[sale] = true
 	default:
-		r.lackingDays |= newDaySet(getDay(r.now), getDay(r.now))
+		r.lackingDays |= NewDaySet(GetDay(r.now), GetDay(r.now))
 	}
 }
 
@@ -141,7 +142,7 @@ func (r *doubtRunner) addReusedID(m *machine, isRecent bool) {
 	r.confirmWithCopy(relayLine{Line: buildLine(first), recorded: first, confirmedAt: r.now})
 	if !isRecent {
 		r.reusableSales = append(r.reusableSales, first)
-		if r.reusableSales[0].Time > r.now-2*window {
+		if r.reusableSales[0].Time > r.now-2*Window {
 			return
 		}
 		first, r.reusableSales = r.reusableSales[0], r.reusableSales[1:]
@@ -150,8 +151,8 @@ func (r *doubtRunner) addReusedID(m *machine, isRecent bool) {
 	second.ReusedID = first.Key
 	r.confirmWithCopy(relayLine{Line: buildLine(second), recorded: second, confirmedAt: r.now})
 	r.relays[0].deliverBatch(m, r.now, unlimitedLineCount)
-	for _, entry := range requireValue(m.gateway.ListRejected()) {
-		if entry.ID == first.Key && entry.Code == gateway.CodeConflict && r.drawEvent(0.5) {
+	for _, entry := range RequireValue(m.gateway.ListRejected()) {
+		if entry.ID == first.Key && entry.Code == gateway.CodeConflict && r.DrawEvent(0.5) {
 			r.resubmitEntry(m, entry.Sequence)
 		}
 	}
@@ -167,7 +168,7 @@ func (r *doubtRunner) resubmitEntry(m *machine, sequence int64) bool {
 		report, err = m.gateway.Resubmit(options)
 	}
 	if !errors.Is(err, gateway.ErrMarkNotCopied) {
-		requireNoError(err)
+		RequireNoError(err)
 	}
 	r.counters["resubmitted_lines"] += report.Accepted
 	return report.Accepted == 1
@@ -184,24 +185,24 @@ func (r *doubtRunner) deliverConnectedLanes(m *machine) {
 // reenterConflict sends a sale under the id of one that retention soon deletes, and again under its own id. Nobody
 // resolves the conflict.
 func (r *doubtRunner) reenterConflict(m *machine) {
-	ownerIndex := slices.IndexFunc(r.journal, func(t *transaction) bool {
-		return t.Type == pos.Sale && m.received[t] && r.now-window < t.Time && t.Time < r.now-window+oneDay
+	ownerIndex := slices.IndexFunc(r.journal, func(t *Transaction) bool {
+		return t.Type == pos.Sale && m.received[t] && r.now-Window < t.Time && t.Time < r.now-Window+OneDay
 	})
 	if ownerIndex < 0 {
 		return
 	}
 	sale := r.addSale(r.now)
 	conflict := buildLine(sale)
-	conflict.ID = r.journal[ownerIndex].getID()
+	conflict.ID = r.journal[ownerIndex].GetID()
 	r.confirmWithCopy(relayLine{Line: conflict, confirmedAt: r.now},
 		relayLine{Line: buildLine(sale), recorded: sale, confirmedAt: r.now})
 }
 
 // importSale imports a sale of day as the importer does. The file of a cut import lacks a second one.
 func (r *doubtRunner) importSale(m *machine, day int, isCut bool) {
-	requireValue(m.gateway.MarkUnverified(gateway.ImportMark{Dates: []cell.Day{toDate(day)}}))
+	RequireValue(m.gateway.MarkUnverified(gateway.ImportMark{Dates: []cell.Day{ToDate(day)}}))
 	r.deliverConnectedLanes(m)
-	sale := r.addSale(time.Duration(day)*oneDay + time.Hour)
+	sale := r.addSale(time.Duration(day)*OneDay + time.Hour)
 	if isCut {
 		r.addUnsentSale(day)
 	}
@@ -209,7 +210,7 @@ func (r *doubtRunner) importSale(m *machine, day int, isCut bool) {
 	line.Number = 1
 	report, err := m.gateway.Ingest([]pos.Line{line}, true)
 	if !errors.Is(err, gateway.ErrMarkNotCopied) {
-		requireNoError(err)
+		RequireNoError(err)
 	}
 	m.received[sale] = report.Accepted == 1
 	r.counters["imported_sales"] += report.Accepted
@@ -221,8 +222,8 @@ func (r *doubtRunner) importSale(m *machine, day int, isCut bool) {
 // sendTotals closes day with the tills' own totals.
 func (r *doubtRunner) sendTotals(m *machine, day int) {
 	expected := r.getOracle(len(r.journal))[day]
-	totals := gateway.ControlTotals{SalesCents: &expected.sales.cents, TransactionCount: &expected.transactionCount}
-	requireValue(m.gateway.CloseDay(toDate(day), totals, gateway.CloseOptions{IsCallerLocal: true}))
+	totals := gateway.ControlTotals{SalesCents: &expected.Sales.Cents, TransactionCount: &expected.TransactionCount}
+	RequireValue(m.gateway.CloseDay(ToDate(day), totals, gateway.CloseOptions{IsCallerLocal: true}))
 }
 
 // deleteLane deletes the last lane while it is disconnected. A catalog reaches only a gateway that is online.
@@ -237,7 +238,7 @@ func (r *doubtRunner) deleteLane(m *machine) {
 	r.catalog.Revision++
 	for _, other := range r.machines {
 		if other.gateway != nil {
-			requireNoError(other.gateway.SetCatalog(r.catalog))
+			RequireNoError(other.gateway.SetCatalog(r.catalog))
 		}
 	}
 	r.syncMachine(m)

@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/wire"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 const (
 	unlimitedLineCount = math.MaxInt
 	// idPeriodDays is shorter than a replay, and longer than the age of any original.
-	idPeriodDays = 3*windowDays + 2
+	idPeriodDays = 3*WindowDays + 2
 )
 
 // doubtRunner is a failoverRunner with relays, an operator, and the inputs of doubt_inputs_test.go. Beyond the
@@ -26,9 +27,9 @@ type doubtRunner struct {
 	// relays replace the outboxes, of which only reconnectTime is used.
 	relays        []relay
 	delayedCopies []relayLine
-	reusableSales []*transaction
+	reusableSales []*Transaction
 	// lackingDays have a sale that is never sent. doubtedDays must be flagged in each later version.
-	lackingDays, doubtedDays daySet
+	lackingDays, doubtedDays DaySet
 	// isClean limits the history to corrected lines and one takeover, after which every day must be exact.
 	isClean bool
 	// inputKinds are the inputs of drawInputs.
@@ -36,11 +37,11 @@ type doubtRunner struct {
 	// wrapsIDs makes the tills number their receipts by day, and repeat those ids after idPeriodDays.
 	wrapsIDs      bool
 	sentIDs       map[string]string
-	receiptCounts [maxDay + 1]int
+	receiptCounts [MaxDay + 1]int
 }
 
 func TestRandomFailoversEndNoDoubtWithoutEvidence(t *testing.T) {
-	runSeeds(t, listSeeds(*failoverSeedCount), func(seed uint64) (map[string]int, error) {
+	RunSeeds(t, ListSeeds(*failoverSeedCount), func(seed uint64) (map[string]int, error) {
 		r := newDoubtRunner(seed, nil)
 		return r.counters, r.runHistory()
 	}, func(t *testing.T, seed uint64, err error) {
@@ -52,7 +53,7 @@ func TestRandomFailoversEndNoDoubtWithoutEvidence(t *testing.T) {
 }
 
 func TestRandomDelayedCopiesCountNoConflictTwice(t *testing.T) {
-	runSeeds(t, listSeeds(*failoverSeedCount/4), func(seed uint64) (map[string]int, error) {
+	RunSeeds(t, ListSeeds(*failoverSeedCount/4), func(seed uint64) (map[string]int, error) {
 		r := newDoubtRunner(4*seed+2, nil) // Its ids do not wrap.
 		// After a loss, a flagged day can have both lines, which the oracle does not allow.
 		r.faultRate, r.inputKinds = 0, []action{inputReenteredConflict}
@@ -87,12 +88,12 @@ func newDoubtRunner(seed uint64, trace io.Writer) *doubtRunner {
 func (r *doubtRunner) isConnected(index int) bool { return r.now >= r.outboxes[index].reconnectTime }
 
 func (r *doubtRunner) runHistory() error {
-	const period = outboxRetention + 2*window
-	takeoverTime, inputRate := r.pickDuration(period), pickOne(r.random, 0.03, 0.1)
-	return catchFailure(func() {
+	const period = outboxRetention + 2*Window
+	takeoverTime, inputRate := r.PickDuration(period), PickOne(r.Random, 0.03, 0.1)
+	return CatchFailure(func() {
 		r.startMachine(r.machines[0])
 		for r.now < period {
-			interval := r.pickDuration(pickOne(r.random, time.Hour, maxStepInterval, maxStepInterval))
+			interval := r.PickDuration(PickOne(r.Random, time.Hour, maxStepInterval, maxStepInterval))
 			r.now += interval
 			r.addRelayReceipts(min(interval, 40*time.Minute))
 			r.runMachines()
@@ -100,11 +101,11 @@ func (r *doubtRunner) runHistory() error {
 			if r.isClean && takeoverTime <= r.now && takeoverTime > r.now-interval {
 				r.takeOver()
 			}
-			for r.drawEvent(r.faultRate) {
+			for r.DrawEvent(r.faultRate) {
 				r.injectMachineFault()
 			}
 		}
-		r.now = time.Duration(getDay(r.now)+1)*oneDay + 7*time.Hour
+		r.now = time.Duration(GetDay(r.now)+1)*OneDay + 7*time.Hour
 		r.runMachines()
 		r.checkFinalFlags()
 	})
@@ -114,7 +115,7 @@ func (r *doubtRunner) addRelayReceipts(period time.Duration) {
 	journalLength := len(r.journal)
 	r.addReceipts(period)
 	for _, t := range r.journal[journalLength:] {
-		if day := getDay(t.Time); r.wrapsIDs && t.ReceiptKey == "" {
+		if day := GetDay(t.Time); r.wrapsIDs && t.ReceiptKey == "" {
 			r.sentIDs[t.Key] = fmt.Sprint(day%idPeriodDays, "-", r.receiptCounts[day])
 			r.receiptCounts[day]++
 		}
@@ -130,7 +131,7 @@ func (r *doubtRunner) addRelayReceipts(period time.Duration) {
 		o.deleteExpired(r.now)
 	}
 	// A copy follows its origin's claim of that second, as it does in a store within a heartbeat.
-	for isDue := r.drawEvent(0.03); isDue && len(r.delayedCopies) > 0; r.delayedCopies = r.delayedCopies[1:] {
+	for isDue := r.DrawEvent(0.03); isDue && len(r.delayedCopies) > 0; r.delayedCopies = r.delayedCopies[1:] {
 		if r.delayedCopies[0].confirmedAt >= r.now-maxStepInterval {
 			break
 		}
@@ -146,7 +147,7 @@ func (r *doubtRunner) getSentID(key string) string {
 
 func (r *doubtRunner) drawInputs(rate float64) {
 	for _, m := range r.machines {
-		if m.gateway != nil && r.now >= m.resumeTime && r.drawEvent(rate) {
+		if m.gateway != nil && r.now >= m.resumeTime && r.DrawEvent(rate) {
 			r.addInput(m, r.inputKinds...)
 		}
 	}
@@ -156,7 +157,7 @@ func (r *doubtRunner) drawInputs(rate float64) {
 func (r *doubtRunner) takeOver() {
 	r.now += 2 * time.Hour
 	r.runMachines()
-	r.writeTrace("%s: takeover", formatTime(r.now))
+	r.writeTrace("%s: takeover", FormatTime(r.now))
 	r.counters["clean_takeovers"]++
 	r.stopMachine(r.machines[0])
 	r.startMachine(r.machines[1])
@@ -164,19 +165,19 @@ func (r *doubtRunner) takeOver() {
 
 // runMachines is runMachine for the relays.
 func (r *doubtRunner) runMachines() {
-	for _, machineIndex := range r.random.Perm(len(r.machines)) {
+	for _, machineIndex := range r.Random.Perm(len(r.machines)) {
 		m := r.machines[machineIndex]
 		for pass := 0; pass < 2 && m.gateway != nil && r.now >= m.resumeTime; pass++ {
-			for _, index := range r.random.Perm(len(r.relays)) {
+			for _, index := range r.Random.Perm(len(r.relays)) {
 				maxLineCount := unlimitedLineCount
-				if r.drawEvent(r.faultRate / 4) {
-					maxLineCount = r.random.IntN(200)
+				if r.DrawEvent(r.faultRate / 4) {
+					maxLineCount = r.Random.IntN(200)
 				}
 				if r.isConnected(index) {
 					r.relays[index].deliverBatch(m, r.now, maxLineCount)
 				}
 			}
-			requireValue(m.gateway.SetManualClock(startTime.Add(r.now)))
+			RequireValue(m.gateway.SetManualClock(StartTime.Add(r.now)))
 			m.released = maps.Clone(m.received)
 			r.syncMachine(m)
 			r.checkDoubts()
@@ -188,18 +189,18 @@ func (r *doubtRunner) runMachines() {
 // checkExactDays does not cover. No evidence can exist for such a day, and a clearing is a flag that never ends.
 func (r *doubtRunner) checkDoubts() {
 	current := r.latest
-	if endedDays := r.doubtedDays &^ current.flaggedDays; endedDays != 0 {
-		requireNoError(newViolation("doubt_ends_without_evidence", "days %v: %s", endedDays, current.formatCoverage()))
+	if endedDays := r.doubtedDays &^ current.FlaggedDays; endedDays != 0 {
+		RequireNoError(NewViolation("doubt_ends_without_evidence", "days %v: %s", endedDays, current.FormatCoverage()))
 	}
-	listDays := func(reason wire.Gap_Reason) daySet { return current.daysByFlag[reason.String()] }
+	listDays := func(reason wire.Gap_Reason) DaySet { return current.DaysByFlag[reason.String()] }
 	gapDays := listDays(wire.Gap_REJECTED_TRANSACTIONS) | listDays(wire.Gap_CONTROL_TOTAL_MISMATCH)
 	r.doubtedDays |= listDays(wire.Gap_CLEARED) | r.lackingDays&gapDays
-	r.counters["doubted_day_checks"] += len(r.doubtedDays.listDays())
+	r.counters["doubted_day_checks"] += len(r.doubtedDays.ListDays())
 }
 
 func (r *doubtRunner) checkFinalFlags() {
-	flaggedDays := r.latest.flaggedDays & newDaySet(0, getDay(r.now)-1)
+	flaggedDays := r.latest.FlaggedDays & NewDaySet(0, GetDay(r.now)-1)
 	if r.isClean && flaggedDays != 0 && !r.exceedsReplay {
-		requireNoError(newViolation("flag_after_clean_takeover", "%s", r.latest.formatCoverage()))
+		RequireNoError(NewViolation("flag_after_clean_takeover", "%s", r.latest.FormatCoverage()))
 	}
 }

@@ -1,6 +1,10 @@
 package recovery
 
-import "maps"
+import (
+	"maps"
+
+	. "github.com/storesum/storesum/test/store/storetest"
+)
 
 const (
 	faultSecondGateway action = "second_gateway"
@@ -15,32 +19,32 @@ var machineFaults = []action{
 }
 
 func (r *failoverRunner) injectMachineFault() {
-	index, fault := r.random.IntN(len(r.machines)), pickOne(r.random, machineFaults...)
+	index, fault := r.Random.IntN(len(r.machines)), PickOne(r.Random, machineFaults...)
 	m, other := r.machines[index], r.machines[1-index]
 	// Lane 0 stays connected, so that the store is never idle, which would force a release.
-	o := &r.outboxes[1+r.random.IntN(laneCount-1)]
+	o := &r.outboxes[1+r.Random.IntN(laneCount-1)]
 	if fault == faultLostOutbox && !r.losesOutboxes || fault == faultOldDisk && len(m.snapshots) == 0 {
 		return
 	}
-	r.writeTrace("%s: %s, machine %s, lane %s", formatTime(r.now), fault, m.name, o.laneID)
+	r.writeTrace("%s: %s, machine %s, lane %s", FormatTime(r.now), fault, m.name, o.laneID)
 	r.counters[string(fault)]++
 	switch fault {
 	case faultPause, faultSecondGateway:
 		if fault == faultPause && m.resumeTime <= r.now {
-			m.resumeTime = r.now + r.pickDuration(maxStepInterval)
+			m.resumeTime = r.now + r.PickDuration(maxStepInterval)
 		}
 		if other.gateway == nil {
 			r.startMachine(other)
 		}
 	case faultLaneOutage:
 		if o.reconnectTime+maxStepInterval <= r.now {
-			o.reconnectTime = r.now + r.pickDuration(oneDay)
+			o.reconnectTime = r.now + r.PickDuration(OneDay)
 		}
 	case faultLostOutbox:
 		o.loseDisk(r.now)
 	case actionDisconnect:
-		m.reconnectTime = r.now + r.pickDuration(maxOutage)
-		other.reconnectTime = pickOne(r.random, other.reconnectTime, m.reconnectTime, m.reconnectTime)
+		m.reconnectTime = r.now + r.PickDuration(maxOutage)
+		other.reconnectTime = PickOne(r.Random, other.reconnectTime, m.reconnectTime, m.reconnectTime)
 	case actionTakeSnapshot:
 		if m.gateway != nil {
 			m.snapshots = append(m.snapshots, machineImage{m.disk.CopyFiles(), maps.Clone(m.received)})
@@ -55,14 +59,14 @@ func (r *failoverRunner) injectMachineFault() {
 func (r *failoverRunner) failMachineDisk(m *machine, fault action) {
 	switch fault {
 	case faultEmptyDisk:
-		m.machineImage = machineImage{received: map[*transaction]bool{}}
+		m.machineImage = machineImage{received: map[*Transaction]bool{}}
 	case faultOldDisk:
 		last := len(m.snapshots) - 1
-		index := r.random.IntN(last + 1)
+		index := r.Random.IntN(last + 1)
 		m.machineImage = m.snapshots[index] // The machine changes it, so it is used once.
 		m.snapshots[index] = m.snapshots[last]
 		m.snapshots = m.snapshots[:last]
 	case faultLogDamage:
-		r.damageFile(m.files, "log1-", r.random)
+		r.damageFile(m.files, "log1-", r.Random)
 	}
 }

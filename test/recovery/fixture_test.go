@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/wire"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 var (
@@ -26,19 +27,19 @@ type fixture struct {
 	Time    time.Duration
 	Files   map[string][]byte
 	Central []byte // A wire.Delta from the empty state.
-	Journal []*transaction
+	Journal []*Transaction
 }
 
 // writeFixture runs a history with partial replays until shortly after a disk fault, and saves the result.
 func writeFixture(seed uint64) {
 	g := newGenerator(2*seed + 1)
 	// A clearing is permanent. So is the earlier release's cancellation by a later day's void, which the oracle rejects.
-	g.faultRate, g.clearRate, g.hasLaterDayVoids = pickOne(g.random, 0.001, 0.04), 0, false
-	g.generateUntil(2*oneDay + g.pickDuration(8*oneDay))
-	fault := pickOne(g.random, faultEmptyDisk, faultOldDisk, faultLogDamage, faultRebuild, faultCheckpointDamage)
+	g.faultRate, g.clearRate, g.HasLaterDayVoids = PickOne(g.Random, 0.001, 0.04), 0, false
+	g.generateUntil(2*OneDay + g.PickDuration(8*OneDay))
+	fault := PickOne(g.Random, faultEmptyDisk, faultOldDisk, faultLogDamage, faultRebuild, faultCheckpointDamage)
 	g.addStep(step{action: fault})
-	g.hasFault, g.replayRate = true, pickOne(g.random, 0, 0.4)
-	r := newRunner(g.generateUntil(g.now+g.pickDuration(2*oneDay)), nil)
+	g.hasFault, g.replayRate = true, PickOne(g.Random, 0, 0.4)
+	r := newRunner(g.generateUntil(g.now+g.PickDuration(2*OneDay)), nil)
 	if *traces {
 		r.trace = os.Stdout
 	}
@@ -49,33 +50,33 @@ func writeFixture(seed uint64) {
 	}
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
-	centralState := requireValue(proto.Marshal(r.central.state.ReadDelta(0, &wire.Manifest{})))
-	requireNoError(json.NewEncoder(writer).Encode(fixture{r.now, r.disk.CopyFiles(), centralState, r.journal}))
-	requireNoError(writer.Close())
+	centralState := RequireValue(proto.Marshal(r.central.State.ReadDelta(0, &wire.Manifest{})))
+	RequireNoError(json.NewEncoder(writer).Encode(fixture{r.now, r.disk.CopyFiles(), centralState, r.journal}))
+	RequireNoError(writer.Close())
 	path := filepath.Join(*fixtureDirectory, fmt.Sprintf("%s-%d.json.gz", fault, seed))
-	requireNoError(os.WriteFile(path, compressed.Bytes(), 0o644))
+	RequireNoError(os.WriteFile(path, compressed.Bytes(), 0o644))
 }
 
 // openFixture starts this release on the fixture at path. The runner has a whole replay and two more days to run.
 func openFixture(t *testing.T, path string) *runner {
 	var saved fixture
-	reader := requireValue(gzip.NewReader(bytes.NewReader(requireValue(os.ReadFile(path)))))
-	requireNoError(json.NewDecoder(reader).Decode(&saved))
+	reader := RequireValue(gzip.NewReader(bytes.NewReader(RequireValue(os.ReadFile(path)))))
+	RequireNoError(json.NewDecoder(reader).Decode(&saved))
 	delta := &wire.Delta{}
-	requireNoError(proto.Unmarshal(saved.Central, delta))
+	RequireNoError(proto.Unmarshal(saved.Central, delta))
 
 	g := newGenerator(2 * uint64(len(saved.Journal)))
-	g.now, g.keyPrefix, g.faultRate, g.laneOutageRate = saved.Time+10*time.Minute, "new-", 0, 0
-	r := newRunner(g.generateUntil(saved.Time+2*oneDay), nil)
+	g.now, g.KeyPrefix, g.faultRate, g.laneOutageRate = saved.Time+10*time.Minute, "new-", 0, 0
+	r := newRunner(g.generateUntil(saved.Time+2*OneDay), nil)
 	if *traces {
 		r.trace = t.Output()
 	}
 	r.now, r.journal, r.journalLengths = saved.Time, saved.Journal, []int{len(saved.Journal)}
-	r.central.state, r.central.promisedEpoch = requireValue(r.central.state.Join(delta)), delta.Summary.Epoch
-	r.latest, r.startCount, r.lastAcceptTime = readVersion(r.central.state), 1000, r.now
-	r.writeTrace("%s: %s", formatTime(r.now), r.latest.formatCoverage())
+	r.central.State, r.central.PromisedEpoch = RequireValue(r.central.State.Join(delta)), delta.Summary.Epoch
+	r.latest, r.startCount, r.lastAcceptTime = ReadVersion(r.central.State), 1000, r.now
+	r.writeTrace("%s: %s", FormatTime(r.now), r.latest.FormatCoverage())
 	// The directory may have an unsent settle and an unresolved conflict.
-	r.affectedDays, r.isPrivacyExempt, r.hasConflict = newDaySet(0, getDay(r.now)), true, true
+	r.affectedDays, r.isPrivacyExempt, r.hasConflict = NewDaySet(0, GetDay(r.now)), true, true
 	r.awaitsAdoption, r.replayTime, r.replaySeed = true, r.now, uint64(len(saved.Journal))
 	r.hasUnmarkedRecords = true
 	r.startGateway(saved.Files, false)
@@ -100,8 +101,8 @@ func TestUpgradeAddsNoMismatchToDeletedDays(t *testing.T) {
 
 func TestQuarantinedDirectoriesEndExactAfterAWholeReplay(t *testing.T) {
 	if *writesFixtures {
-		for _, seed := range listSeeds(*seedCount) {
-			if err := catchFailure(func() { writeFixture(seed) }); err != nil {
+		for _, seed := range ListSeeds(*seedCount) {
+			if err := CatchFailure(func() { writeFixture(seed) }); err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
 		}
@@ -114,7 +115,7 @@ func TestQuarantinedDirectoriesEndExactAfterAWholeReplay(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			if err := catchFailure(func() { continueFixture(t, path) }); err != nil {
+			if err := CatchFailure(func() { continueFixture(t, path) }); err != nil {
 				t.Error(err)
 			}
 		})

@@ -4,16 +4,18 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 const (
 	faultDayCount = 14
-	totalDayCount = faultDayCount + windowDays + 1
+	totalDayCount = faultDayCount + WindowDays + 1
 	laneCount     = 3
 	// maxStepInterval bounds the time between two uploads, and so the operator's delay in correcting a rejection.
 	maxStepInterval  = 10 * time.Hour
 	maxTillClockLead = 4 * time.Minute
-	maxOutage        = 2 * oneDay
+	maxOutage        = 2 * OneDay
 )
 
 var allFaults = []action{
@@ -23,12 +25,12 @@ var allFaults = []action{
 
 // lane is a till that queues its transactions until reconnectTime.
 type lane struct {
-	queue         []*transaction
+	queue         []*Transaction
 	reconnectTime time.Duration
 }
 
 type generator struct {
-	*tills
+	*Tills
 	history
 	now    time.Duration
 	lanes  [laneCount]lane
@@ -47,19 +49,19 @@ type generator struct {
 func newGenerator(seed uint64) *generator {
 	random := rand.New(rand.NewPCG(seed, 0))
 	g := &generator{
-		tills: newTills(random), history: history{hasWholeReplays: seed%2 == 0, hasDailyCloses: random.IntN(4) == 0},
-		faults: allFaults, faultRate: pickOne(random, 0, 0.02, 0.02, 0.05, 0.05, 0.05, 0.12, 0.12),
-		laneOutageRate: pickOne(random, 0, 0.02, 0.08), disconnectRate: pickOne(random, 0, 0.04),
-		settleRate: pickOne(random, 0, 0, 0, 0.03), maxReceiptCount: pickOne(random, 4, 10, 10, 24),
-		tillClockLead: pickOne(random, 0, 0, 0, maxTillClockLead), maxDisconnection: maxOutage,
+		Tills: NewTills(random), history: history{hasWholeReplays: seed%2 == 0, hasDailyCloses: random.IntN(4) == 0},
+		faults: allFaults, faultRate: PickOne(random, 0, 0.02, 0.02, 0.05, 0.05, 0.05, 0.12, 0.12),
+		laneOutageRate: PickOne(random, 0, 0.02, 0.08), disconnectRate: PickOne(random, 0, 0.04),
+		settleRate: PickOne(random, 0, 0, 0, 0.03), maxReceiptCount: PickOne(random, 4, 10, 10, 24),
+		tillClockLead: PickOne(random, 0, 0, 0, maxTillClockLead), maxDisconnection: maxOutage,
 	}
 	g.hasCountsOnly = random.IntN(4) == 0 && !*writesFixtures
 	if random.IntN(5) == 0 && !*writesFixtures {
 		g.faults = slices.Concat(allFaults, slices.Repeat([]action{faultBothTiers}, 4))
 	}
 	if !g.hasWholeReplays { // These can leave a flag that no replay ends.
-		g.maxDisconnection, g.voidsOldReturns = pickOne(random, maxOutage, 2*window), true
-		g.replayRate, g.clearRate = pickOne(random, 0.05, 0.2), pickOne(random, 0, 0, 0.03)
+		g.maxDisconnection, g.VoidsOldReturns = PickOne(random, maxOutage, 2*Window), true
+		g.replayRate, g.clearRate = PickOne(random, 0.05, 0.2), PickOne(random, 0, 0, 0.03)
 	}
 	return g
 }
@@ -67,31 +69,27 @@ func newGenerator(seed uint64) *generator {
 // generateHistory returns the whole history of seed.
 func generateHistory(seed uint64) history {
 	g := newGenerator(seed)
-	g.generateUntil(totalDayCount * oneDay)
-	for _, days := range []*daySet{&g.currencyDays, &g.closureDays} {
-		if first := g.random.IntN(faultDayCount); g.drawEvent(0.25) {
-			*days = newDaySet(first, first+g.random.IntN(2))
+	g.generateUntil(totalDayCount * OneDay)
+	for _, days := range []*DaySet{&g.currencyDays, &g.closureDays} {
+		if first := g.Random.IntN(faultDayCount); g.DrawEvent(0.25) {
+			*days = NewDaySet(first, first+g.Random.IntN(2))
 		}
 	}
 	return g.history
 }
 
-func (g *tills) pickDuration(limit time.Duration) time.Duration {
-	return time.Duration(1+g.random.Int64N(int64(limit/time.Minute))) * time.Minute
-}
-
 func (g *generator) addStep(added step) {
-	added.time, added.seed = g.now, g.random.Uint64()
+	added.time, added.seed = g.now, g.Random.Uint64()
 	g.steps = append(g.steps, added)
 }
 
 // generateUntil extends the history to end. Faults and outages begin only in the first faultDayCount days.
 func (g *generator) generateUntil(end time.Duration) history {
 	for g.now < end {
-		interval := g.pickDuration(pickOne(g.random, time.Hour, maxStepInterval, maxStepInterval, maxStepInterval))
+		interval := g.PickDuration(PickOne(g.Random, time.Hour, maxStepInterval, maxStepInterval, maxStepInterval))
 		g.now += interval
 		g.addUpload(min(interval, 40*time.Minute))
-		if getDay(g.now) < faultDayCount {
+		if GetDay(g.now) < faultDayCount {
 			g.addFaults()
 		}
 		g.addOperatorSteps()
@@ -101,7 +99,7 @@ func (g *generator) generateUntil(end time.Duration) history {
 
 // addUpload adds the transactions of the last period, and uploads those of the connected lanes.
 func (g *generator) addUpload(period time.Duration) {
-	receiptCount := 1 + g.random.IntN(g.maxReceiptCount)
+	receiptCount := 1 + g.Random.IntN(g.maxReceiptCount)
 	for index := range receiptCount {
 		age := (period * time.Duration(receiptCount-1-index) / time.Duration(receiptCount)).Truncate(time.Second)
 		lane := &g.lanes[index%laneCount]
@@ -109,12 +107,12 @@ func (g *generator) addUpload(period time.Duration) {
 		if lane.reconnectTime > g.now {
 			latestArrival = lane.reconnectTime + maxStepInterval
 		}
-		if g.malformedRate+g.conflictRate > 0 {
+		if g.MalformedRate+g.ConflictRate > 0 {
 			latestArrival += maxStepInterval
 		}
-		lane.queue = append(lane.queue, g.generateReceipt(g.now+g.tillClockLead-age, latestArrival+g.tillClockLead)...)
+		lane.queue = append(lane.queue, g.GenerateReceipt(g.now+g.tillClockLead-age, latestArrival+g.tillClockLead)...)
 	}
-	var uploaded []*transaction
+	var uploaded []*Transaction
 	for index := range g.lanes {
 		if lane := &g.lanes[index]; lane.reconnectTime <= g.now {
 			uploaded, lane.queue = slices.Concat(uploaded, lane.queue), nil
@@ -126,42 +124,42 @@ func (g *generator) addUpload(period time.Duration) {
 func (g *generator) addFaults() {
 	// Lane 0 stays connected, so that the store is never idle, which would force a release.
 	for index := 1; index < laneCount; index++ {
-		if lane := &g.lanes[index]; lane.reconnectTime <= g.now && g.drawEvent(g.laneOutageRate) {
-			lane.reconnectTime = g.now + g.pickDuration(maxOutage)
+		if lane := &g.lanes[index]; lane.reconnectTime <= g.now && g.DrawEvent(g.laneOutageRate) {
+			lane.reconnectTime = g.now + g.PickDuration(maxOutage)
 		}
 	}
-	if g.drawEvent(g.disconnectRate) {
-		g.addStep(step{action: actionDisconnect, duration: g.pickDuration(g.maxDisconnection)})
+	if g.DrawEvent(g.disconnectRate) {
+		g.addStep(step{action: actionDisconnect, duration: g.PickDuration(g.maxDisconnection)})
 	}
-	if g.drawEvent(g.faultRate) {
-		g.addStep(step{action: pickOne(g.random, g.faults...), duration: g.pickDuration(oneDay)})
+	if g.DrawEvent(g.faultRate) {
+		g.addStep(step{action: PickOne(g.Random, g.faults...), duration: g.PickDuration(OneDay)})
 		g.hasFault = true
 	}
-	if g.faultRate > 0 && g.drawEvent(0.1) {
+	if g.faultRate > 0 && g.DrawEvent(0.1) {
 		g.addStep(step{action: actionTakeSnapshot})
 	}
 }
 
 func (g *generator) addOperatorSteps() {
-	today := getDay(g.now)
-	if g.hasFault && g.drawEvent(g.replayRate) {
-		var days daySet
-		for day := today - pickOne(g.random, 0, 1, 3, 8, totalDayCount); day <= today; day++ {
-			if g.drawEvent(0.9) {
-				days |= newDaySet(day, day)
+	today := GetDay(g.now)
+	if g.hasFault && g.DrawEvent(g.replayRate) {
+		var days DaySet
+		for day := today - PickOne(g.Random, 0, 1, 3, 8, totalDayCount); day <= today; day++ {
+			if g.DrawEvent(0.9) {
+				days |= NewDaySet(day, day)
 			}
 		}
-		if g.drawEvent(0.9) {
-			g.addStep(step{action: actionReplay, days: days, share: pickOne(g.random, 0.5, 0.95, 1, 1)})
+		if g.DrawEvent(0.9) {
+			g.addStep(step{action: actionReplay, days: days, share: PickOne(g.Random, 0.5, 0.95, 1, 1)})
 		}
-		if g.drawEvent(0.8) {
+		if g.DrawEvent(0.8) {
 			g.addStep(step{action: actionCloseDays, days: days})
 		}
 	}
-	if g.hasFault && g.drawEvent(g.clearRate) {
-		g.addStep(step{action: actionClearGaps, days: newDaySet(today-g.random.IntN(2*windowDays), today)})
+	if g.hasFault && g.DrawEvent(g.clearRate) {
+		g.addStep(step{action: actionClearGaps, days: NewDaySet(today-g.Random.IntN(2*WindowDays), today)})
 	}
-	if g.drawEvent(g.settleRate) {
+	if g.DrawEvent(g.settleRate) {
 		g.addStep(step{action: actionSettle})
 	}
 }

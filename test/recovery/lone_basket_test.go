@@ -12,6 +12,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/pos"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 // Each test here has pairs of histories in which the only shopper of an hour acts differently, and requires that the
@@ -22,7 +23,7 @@ import (
 const loneDay = 5
 
 func getTime(day int, clock string) time.Duration {
-	return time.Duration(day)*oneDay + requireValue(time.ParseDuration(clock))
+	return time.Duration(day)*OneDay + RequireValue(time.ParseDuration(clock))
 }
 
 // loneScenario is what happens around the lone basket.
@@ -38,7 +39,7 @@ type loneScenario struct {
 
 func listRestoreSteps(fault action, now time.Duration) []step {
 	return []step{{time: now, action: fault}, {time: now, action: actionReplay},
-		{time: now + oneDay, action: actionCloseDays, days: newDaySet(0, getDay(now))}}
+		{time: now + OneDay, action: actionCloseDays, days: NewDaySet(0, GetDay(now))}}
 }
 
 var loneScenarios = []loneScenario{
@@ -77,7 +78,7 @@ func (h loneHistory) listBackground() (steps []step) {
 		for hour := 9; hour < 13; hour++ {
 			upload := step{time: getTime(day, fmt.Sprint(hour, "h30m")), action: actionUpload}
 			for index := range 24 {
-				sale := &transaction{Key: fmt.Sprint(day, "-", hour, "-", index), Type: pos.Sale, Time: upload.time}
+				sale := &Transaction{Key: fmt.Sprint(day, "-", hour, "-", index), Type: pos.Sale, Time: upload.time}
 				sale.Shopper = sale.Key
 				for category, count := range map[string]int{
 					"d0c0": 24, "d1c0": 15, "d0c1": 7, "d1c1": 7, "d0c2": 1, "d1c2": 1, "d2c0": 1,
@@ -99,20 +100,20 @@ func (h loneHistory) listBackground() (steps []step) {
 }
 
 func (h loneHistory) observePushes(catalog *chain.Catalog) []observedPush {
-	lone := &transaction{Key: "lone", Type: pos.Sale, Time: getTime(loneDay, h.clock), Shopper: "lone", Lines: h.lines}
+	lone := &Transaction{Key: "lone", Type: pos.Sale, Time: getTime(loneDay, h.clock), Shopper: "lone", Lines: h.lines}
 	steps := append(h.listBackground(), h.faults...)
-	addUpload := func(now time.Duration, t *transaction) {
-		steps = append(steps, step{time: now, action: actionUpload, transactions: []*transaction{t}})
+	addUpload := func(now time.Duration, t *Transaction) {
+		steps = append(steps, step{time: now, action: actionUpload, transactions: []*Transaction{t}})
 	}
 	addUpload(cmp.Or(h.uploadTime, lone.Time), lone)
 	if now := getTime(h.partnerDay, "9h40m"); h.partnerLines != nil {
-		addUpload(now, &transaction{Key: "partner", Type: pos.Sale, Time: now, Shopper: "partner", Lines: h.partnerLines})
+		addUpload(now, &Transaction{Key: "partner", Type: pos.Sale, Time: now, Shopper: "partner", Lines: h.partnerLines})
 	}
 	if now := getTime(loneDay+1, "11h"); h.refund != "" {
-		addUpload(now, &transaction{Key: "refund", Type: h.refund, Time: now, OriginalID: lone.Key})
+		addUpload(now, &Transaction{Key: "refund", Type: h.refund, Time: now, OriginalID: lone.Key})
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.time, b.time) })
-	var journal []*transaction
+	var journal []*Transaction
 	for index := range steps {
 		if steps[index].action == actionReplay {
 			steps[index].transactions = journal
@@ -127,7 +128,7 @@ func (h loneHistory) observePushes(catalog *chain.Catalog) []observedPush {
 func findDifference(first, second []observedPush) string {
 	for index, a := range first[:min(len(first), len(second))] {
 		if b := second[index]; a.time != b.time || !proto.Equal(a.delta, b.delta) {
-			return fmt.Sprintf("%s: {%v}\n%s: {%v}", formatTime(a.time), a.delta.Summary, formatTime(b.time), b.delta.Summary)
+			return fmt.Sprintf("%s: {%v}\n%s: {%v}", FormatTime(a.time), a.delta.Summary, FormatTime(b.time), b.delta.Summary)
 		}
 	}
 	if len(first) != len(second) {
@@ -145,8 +146,8 @@ func runLoneScenarios(t *testing.T, check func(*testing.T, *chain.Catalog, loneH
 		for _, hasLane := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, lane %t", scenario.name, hasLane), func(t *testing.T) {
 				t.Parallel()
-				h := loneHistory{loneScenario: scenario, seed: *firstSeed + uint64(index)}
-				if err := catchFailure(func() { check(t, compileWeeklyCatalog(10, hasLane), h) }); err != nil {
+				h := loneHistory{loneScenario: scenario, seed: *FirstSeed + uint64(index)}
+				if err := CatchFailure(func() { check(t, compileWeeklyCatalog(10, hasLane), h) }); err != nil {
 					t.Error(err)
 				}
 			})
@@ -175,7 +176,7 @@ func TestPushesDoNotShowTheLinesOfALoneBasket(t *testing.T) {
 		random := rand.New(rand.NewPCG(h.seed, 5))
 		for _, h.clock = range []string{"5h30m", "21h30m"} {
 			h.lines, h.partnerLines = generateBasket(random, false), generateBasket(random, true)
-			h.partnerDay = max(loneDay, getDay(h.uploadTime))
+			h.partnerDay = max(loneDay, GetDay(h.uploadTime))
 			actual, other := h.observePushes(catalog), h
 			other.lines = h.partnerLines
 			replaced := findDifference(actual, other.observePushes(catalog))

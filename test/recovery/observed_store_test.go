@@ -17,6 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/vfs/memfs"
 	"github.com/storesum/storesum/internal/wire"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 // actionLosePushes drops every push until the next disk fault. The observer sees the first one of each sync.
@@ -38,7 +39,7 @@ func compileWeeklyCatalog(minShoppers int, hasLane bool) *chain.Catalog {
 			file.Categories = append(file.Categories, chainfile.FileCategory{ID: fmt.Sprint(id, "c", category), Department: id})
 		}
 	}
-	catalog := requireValue(chainfile.Compile(file, nil))
+	catalog := RequireValue(chainfile.Compile(file, nil))
 	catalog.ChainID, catalog.Privacy.MinShoppers, catalog.WeekStart = "test", minShoppers, int(time.Monday)
 	if hasLane {
 		catalog.Stores[0].Lanes = []chain.Lane{{ID: "0"}}
@@ -61,7 +62,7 @@ type observedStore struct {
 	catalog     *chain.Catalog
 	now         time.Duration
 	machine     machine
-	central     central
+	central     Central
 	outbox      outbox
 	backup      map[string][]byte
 	startCount  uint64
@@ -71,8 +72,8 @@ type observedStore struct {
 
 // observeSteps returns the pushes of steps, which are ascending by time, up to end.
 func observeSteps(catalog *chain.Catalog, steps []step, end time.Duration) []observedPush {
-	s := &observedStore{catalog: catalog, now: steps[0].time.Truncate(oneDay), outbox: outbox{laneID: "0"}}
-	s.machine.received = map[*transaction]bool{}
+	s := &observedStore{catalog: catalog, now: steps[0].time.Truncate(OneDay), outbox: outbox{laneID: "0"}}
+	s.machine.received = map[*Transaction]bool{}
 	s.startGateway(nil)
 	for _, next := range steps {
 		s.advanceClock(next.time)
@@ -88,8 +89,8 @@ func (s *observedStore) hasLane() bool { return len(s.catalog.Stores[0].Lanes) >
 func (s *observedStore) startGateway(files map[string][]byte) {
 	m := &s.machine
 	m.disk, s.losesPushes = memfs.New(files), false
-	m.gateway = requireValue(gateway.Open(gateway.Config{Directory: m.disk, Catalog: s.catalog,
-		ManualTime: startTime.Add(s.now), Logger: slog.New(slog.DiscardHandler)}))
+	m.gateway = RequireValue(gateway.Open(gateway.Config{Directory: m.disk, Catalog: s.catalog,
+		ManualTime: StartTime.Add(s.now), Logger: slog.New(slog.DiscardHandler)}))
 	s.startCount++
 	m.protocol = uplink.NewProtocol(0, m.gateway, s.startCount)
 	s.syncCentral(false)
@@ -100,7 +101,7 @@ func (s *observedStore) advanceClock(end time.Duration) {
 	for s.now < end {
 		s.now = min(end, (s.now-gracePeriod).Truncate(time.Hour)+time.Hour+gracePeriod)
 		s.sendTransactions(nil)
-		requireValue(s.machine.gateway.SetManualClock(startTime.Add(s.now)))
+		RequireValue(s.machine.gateway.SetManualClock(StartTime.Add(s.now)))
 		s.syncCentral(false)
 	}
 }
@@ -113,15 +114,15 @@ func (s *observedStore) runStep(next step) {
 	case actionReplay:
 		s.sendTransactions(next.transactions)
 	case actionCloseDays:
-		for _, day := range next.days.listDays() {
-			count := int64(len(slices.DeleteFunc(slices.Clone(s.outbox.lines), func(t *transaction) bool {
-				return getDay(t.Time) != day
+		for _, day := range next.days.ListDays() {
+			count := int64(len(slices.DeleteFunc(slices.Clone(s.outbox.lines), func(t *Transaction) bool {
+				return GetDay(t.Time) != day
 			})))
-			requireValue(s.machine.gateway.CloseDay(toDate(day), gateway.ControlTotals{TransactionCount: &count},
+			RequireValue(s.machine.gateway.CloseDay(ToDate(day), gateway.ControlTotals{TransactionCount: &count},
 				gateway.CloseOptions{IsCallerLocal: true}))
 		}
 	case actionSettle:
-		requireValue(s.machine.gateway.Settle())
+		RequireValue(s.machine.gateway.Settle())
 	case actionTakeSnapshot:
 		s.backup = s.machine.disk.CopyFiles()
 	case actionLosePushes:
@@ -137,7 +138,7 @@ func (s *observedStore) runStep(next step) {
 }
 
 // sendTransactions posts transactions. With a lane, it sends whatever the gateway lacks of the outbox instead.
-func (s *observedStore) sendTransactions(transactions []*transaction) {
+func (s *observedStore) sendTransactions(transactions []*Transaction) {
 	var rejections []gateway.Rejection
 	if s.hasLane() {
 		rejections = s.outbox.deliverBatch(&s.machine, s.now, math.MaxInt)
@@ -145,12 +146,12 @@ func (s *observedStore) sendTransactions(transactions []*transaction) {
 		lines := make([]pos.Line, len(transactions))
 		for index, t := range transactions {
 			lines[index] = pos.Line{Number: index + 1, Transaction: pos.Transaction{ID: t.Key, Type: t.Type,
-				Time: startTime.Add(t.Time), OriginalID: t.OriginalID, ShopperID: t.Shopper, Items: t.Lines}}
+				Time: StartTime.Add(t.Time), OriginalID: t.OriginalID, ShopperID: t.Shopper, Items: t.Lines}}
 		}
-		rejections = requireValue(s.machine.gateway.Ingest(lines, false)).Rejected
+		rejections = RequireValue(s.machine.gateway.Ingest(lines, false)).Rejected
 	}
 	if len(rejections) > 0 {
-		requireNoError(fmt.Errorf("the gateway rejected %+v", rejections))
+		RequireNoError(fmt.Errorf("the gateway rejected %+v", rejections))
 	}
 }
 
@@ -159,7 +160,7 @@ func (s *observedStore) syncCentral(isForced bool) {
 		return
 	}
 	for range maxRequestCount {
-		request := requireValue(s.machine.protocol.PollRequest())
+		request := RequireValue(s.machine.protocol.PollRequest())
 		if request == nil {
 			return
 		}
@@ -168,15 +169,15 @@ func (s *observedStore) syncCentral(isForced bool) {
 		if isLost {
 			receiver = new(s.central)
 		}
-		reply := requireValue(receiver.handleRequest(request))
+		reply := RequireValue(receiver.HandleRequest(request))
 		if push != nil {
-			s.pushes = append(s.pushes, observedPush{s.now, proto.CloneOf(push), receiver.state.ListCells(), isLost, isForced})
+			s.pushes = append(s.pushes, observedPush{s.now, proto.CloneOf(push), receiver.State.ListCells(), isLost, isForced})
 		}
 		if isLost {
 			s.machine.protocol.Reset()
 			return
 		}
-		requireNoError(s.machine.protocol.HandleMessage(reply))
+		RequireNoError(s.machine.protocol.HandleMessage(reply))
 	}
-	requireNoError(newViolation("endless_sync", "the gateway has sent %d requests", maxRequestCount))
+	RequireNoError(NewViolation("endless_sync", "the gateway has sent %d requests", maxRequestCount))
 }

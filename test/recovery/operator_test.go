@@ -14,11 +14,12 @@ import (
 
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 // operator holds the outstanding tasks of the manual's procedures. They are no steps, so shrinking cannot omit them.
 type operator struct {
-	malformed                    []*transaction
+	malformed                    []*Transaction
 	hasConflict, hasEarlyRestart bool
 	// hasGapBeforeStart is set by the adoption of a version from the first grace period. That version cannot show that
 	// the store had no sale in the last hour of day -1, so that day needs control totals like any other gap.
@@ -27,36 +28,36 @@ type operator struct {
 	replayTime time.Duration
 	replaySeed uint64
 	// adoptedDays are those up to the last adoption, and unclosedDays those whose control totals are due when they end.
-	adoptedDays, unclosedDays daySet
+	adoptedDays, unclosedDays DaySet
 	// sentTotals has the last control totals of each day, as JSON.
 	sentTotals map[int]string
 }
 
 type batchOptions struct{ isFirstUpload, isHistory bool }
 
-func (r *runner) sendBatch(transactions []*transaction, options batchOptions) {
+func (r *runner) sendBatch(transactions []*Transaction, options batchOptions) {
 	if len(transactions) == 0 {
 		return
 	}
 	lines := make([]pos.Line, len(transactions))
 	for index, t := range transactions {
 		line := &lines[index]
-		line.Number, line.ID, line.Time = index+1, t.getID(), startTime.Add(t.Time)
+		line.Number, line.ID, line.Time = index+1, t.GetID(), StartTime.Add(t.Time)
 		line.Type, line.OriginalID = t.Type, t.OriginalID
 		if t.IsMalformed && options.isFirstUpload {
 			line.Err, r.malformed = errors.New(`"units" is not an integer`), append(r.malformed, t)
 		} else {
 			line.ShopperID, line.Items = t.Shopper, t.Lines
-			if r.currencyDays.contains(getDay(t.Time)) {
+			if r.currencyDays.Contains(GetDay(t.Time)) {
 				line.Currency = currency
 			}
 		}
 	}
-	report := requireValue(r.gateway.Ingest(lines, options.isHistory))
+	report := RequireValue(r.gateway.Ingest(lines, options.isHistory))
 	// Nothing shows that the days up to the first transaction are whole. A restart before any release can add one more.
 	if r.counters["accepted"] == 0 || r.hasEarlyRestart {
 		r.hasEarlyRestart = report.Accepted == 0
-		r.requireTotals(newDaySet(0, getDay(r.now+maxTillClockLead)))
+		r.requireTotals(NewDaySet(0, GetDay(r.now+maxTillClockLead)))
 	}
 	r.counters["accepted"] += report.Accepted
 	if report.Accepted > 0 && options.isFirstUpload {
@@ -67,16 +68,16 @@ func (r *runner) sendBatch(transactions []*transaction, options batchOptions) {
 		r.writeTrace("      rejected %s: %s: %.70s", t.Key, rejection.Code, rejection.Message)
 		r.counters["rejected_"+rejection.Code]++
 		r.hasConflict = r.hasConflict || rejection.Code == gateway.CodeConflict
-		r.affectedDays |= newDaySet(getDay(t.Time)-windowDays, getDay(max(r.now, t.Time))+windowDays)
+		r.affectedDays |= NewDaySet(GetDay(t.Time)-WindowDays, GetDay(max(r.now, t.Time))+WindowDays)
 		r.affectedDays |= r.listOriginalDays(t)
 	}
 }
 
 // listOriginalDays returns the day of the original of t, and of that original's own.
-func (r *runner) listOriginalDays(t *transaction) daySet {
+func (r *runner) listOriginalDays(t *Transaction) DaySet {
 	for _, original := range r.journal {
 		if original.Key == t.OriginalKey {
-			return newDaySet(getDay(original.Time), getDay(original.Time)) | r.listOriginalDays(original)
+			return NewDaySet(GetDay(original.Time), GetDay(original.Time)) | r.listOriginalDays(original)
 		}
 	}
 	return 0
@@ -84,13 +85,13 @@ func (r *runner) listOriginalDays(t *transaction) daySet {
 
 func (r *runner) runOperator() {
 	if len(r.malformed) > 0 {
-		r.writeTrace("    %s: the operator corrects %d malformed lines", formatTime(r.now), len(r.malformed))
+		r.writeTrace("    %s: the operator corrects %d malformed lines", FormatTime(r.now), len(r.malformed))
 		r.sendBatch(r.malformed, batchOptions{})
 		r.malformed = nil
 	}
 	if r.hasWholeReplays && r.replayTime != 0 && r.now >= r.replayTime && !r.awaitsAdoption {
-		r.writeTrace("    %s: the operator replays every day", formatTime(r.now))
-		r.replayDays(newDaySet(0, maxDay), 1, r.replaySeed)
+		r.writeTrace("    %s: the operator replays every day", FormatTime(r.now))
+		r.replayDays(NewDaySet(0, MaxDay), 1, r.replaySeed)
 		r.replayTime, r.unclosedDays = 0, r.unclosedDays|r.adoptedDays
 		r.counters["whole_replays"]++
 		if r.hasGapBeforeStart {
@@ -98,8 +99,8 @@ func (r *runner) runOperator() {
 		}
 	}
 	r.resubmitConflicts()
-	if r.hasDailyCloses && r.sentTotals[getDay(r.now)-1] == "" {
-		r.unclosedDays |= newDaySet(getDay(r.now)-1, getDay(r.now)-1)
+	if r.hasDailyCloses && r.sentTotals[GetDay(r.now)-1] == "" {
+		r.unclosedDays |= NewDaySet(GetDay(r.now)-1, GetDay(r.now)-1)
 	}
 	if r.hasWholeReplays || r.hasDailyCloses {
 		r.closeDays(r.unclosedDays | r.listOutdatedTotals())
@@ -108,22 +109,22 @@ func (r *runner) runOperator() {
 }
 
 // requireTotals notes that days may be flagged until the tills send their control totals.
-func (r *runner) requireTotals(days daySet) {
+func (r *runner) requireTotals(days DaySet) {
 	r.affectedDays |= days
 	r.unclosedDays |= days
 }
 
 // replayDays sends share of the journal of days, one batch a day. seed selects the transactions and their order.
-func (r *runner) replayDays(days daySet, share float64, seed uint64) {
+func (r *runner) replayDays(days DaySet, share float64, seed uint64) {
 	r.affectedDays |= days & r.adoptedDays // Until its totals arrive, a replay may have new transactions.
-	batches := make([][]*transaction, maxDay+1)
+	batches := make([][]*Transaction, MaxDay+1)
 	for _, t := range r.journal {
 		// The selection of one transaction does not depend on the others, which shrinking removes.
-		if day := getDay(t.Time); days.contains(day) && float64(xxh3.HashStringSeed(t.Key, seed)) <= share*math.MaxUint64 {
+		if day := GetDay(t.Time); days.Contains(day) && float64(xxh3.HashStringSeed(t.Key, seed)) <= share*math.MaxUint64 {
 			batches[day] = append(batches[day], t)
 		}
 	}
-	random, order := rand.New(rand.NewPCG(seed, 1)), days.listDays()
+	random, order := rand.New(rand.NewPCG(seed, 1)), days.ListDays()
 	isShuffled, syncsEachDay := random.IntN(3) == 0, random.IntN(4) == 0
 	if isShuffled {
 		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
@@ -133,10 +134,10 @@ func (r *runner) replayDays(days daySet, share float64, seed uint64) {
 		if isShuffled {
 			slices.Reverse(batches[day])
 		}
-		isHistory := time.Duration(day)*oneDay < r.now-window
+		isHistory := time.Duration(day)*OneDay < r.now-Window
 		r.sendBatch(batches[day], batchOptions{isHistory: isHistory})
 		if syncsEachDay && len(batches[day]) > 0 {
-			requireValue(r.gateway.SetManualClock(startTime.Add(r.now)))
+			RequireValue(r.gateway.SetManualClock(StartTime.Add(r.now)))
 			r.syncCentral()
 		}
 	}
@@ -146,7 +147,7 @@ func (r *runner) replayDays(days daySet, share float64, seed uint64) {
 func (r *runner) resubmitConflicts() {
 	for hasProgress := r.hasConflict; hasProgress; {
 		var sequences []int64
-		for _, entry := range requireValue(r.gateway.ListRejected()) {
+		for _, entry := range RequireValue(r.gateway.ListRejected()) {
 			if entry.Code == gateway.CodeConflict {
 				sequences = append(sequences, entry.Sequence)
 			}
@@ -155,8 +156,8 @@ func (r *runner) resubmitConflicts() {
 			return
 		}
 		options := gateway.ResubmitOptions{Sequences: sequences, IsHistory: true, IDSuffix: "-b"}
-		report := requireValue(r.gateway.Resubmit(options))
-		r.writeTrace("    %s: the operator resubmits the conflicts: %+v", formatTime(r.now), report)
+		report := RequireValue(r.gateway.Resubmit(options))
+		r.writeTrace("    %s: the operator resubmits the conflicts: %+v", FormatTime(r.now), report)
 		hasProgress = report.Accepted+report.Duplicates > 0
 	}
 }
@@ -164,7 +165,7 @@ func (r *runner) resubmitConflicts() {
 // formatTotals returns the body of a day close, from tills that count each void of a sale as a refund.
 func (r *runner) formatTotals(day int) string {
 	if r.hasCountsOnly {
-		return fmt.Sprintf(`{"transaction_count":%d}`, r.getOracle(len(r.journal))[day].transactionCount)
+		return fmt.Sprintf(`{"transaction_count":%d}`, r.getOracle(len(r.journal))[day].TransactionCount)
 	}
 	return r.formatAllTotals(day)
 }
@@ -172,14 +173,14 @@ func (r *runner) formatTotals(day int) string {
 func (r *runner) formatAllTotals(day int) string {
 	expected := &r.getOracle(len(r.journal))[day]
 	return fmt.Sprintf(`{"sales_cents":%d,"refund_cents":%d,"footfall":%d,"transaction_count":%d}`,
-		expected.sales.cents, expected.refundsPaid.cents, expected.sales.footfall, expected.transactionCount)
+		expected.Sales.Cents, expected.RefundsPaid.Cents, expected.Sales.Footfall, expected.TransactionCount)
 }
 
 // listOutdatedTotals returns the days that an upload has changed since their control totals were sent.
-func (r *runner) listOutdatedTotals() (days daySet) {
+func (r *runner) listOutdatedTotals() (days DaySet) {
 	for day, sent := range r.sentTotals {
 		if sent != r.formatTotals(day) {
-			days |= newDaySet(day, day)
+			days |= NewDaySet(day, day)
 		}
 	}
 	return days
@@ -187,15 +188,15 @@ func (r *runner) listOutdatedTotals() (days daySet) {
 
 func (r *runner) sendTotals(day int, body string) gateway.DayClose {
 	var totals gateway.ControlTotals
-	requireNoError(json.Unmarshal([]byte(body), &totals))
-	return requireValue(r.gateway.CloseDay(toDate(day), totals, gateway.CloseOptions{IsCallerLocal: true}))
+	RequireNoError(json.Unmarshal([]byte(body), &totals))
+	return RequireValue(r.gateway.CloseDay(ToDate(day), totals, gateway.CloseOptions{IsCallerLocal: true}))
 }
 
 // closeDays sends the control totals of those of days that have ended.
-func (r *runner) closeDays(days daySet) {
-	days &= newDaySet(0, getDay(r.now)-1)
+func (r *runner) closeDays(days DaySet) {
+	days &= NewDaySet(0, GetDay(r.now)-1)
 	r.unclosedDays &^= days
-	for _, day := range days.listDays() {
+	for _, day := range days.ListDays() {
 		r.sentTotals[day] = r.formatTotals(day)
 		result := r.sendTotals(day, r.sentTotals[day])
 		// A close replaces only the fields that it has, and a fixture can have outdated values of the others.
@@ -205,14 +206,14 @@ func (r *runner) closeDays(days daySet) {
 		}
 		if result.HasMismatch {
 			r.writeTrace("      the totals of day %d differ by %v", day, result.Differences)
-			if r.awaitsAdoption || r.adoptedDays.contains(day) {
-				r.affectedDays |= newDaySet(day, day)
+			if r.awaitsAdoption || r.adoptedDays.Contains(day) {
+				r.affectedDays |= NewDaySet(day, day)
 			}
 		}
 		r.journalLengths = []int{len(r.journal)}
 		r.syncCentral()
 	}
 	if days != 0 {
-		r.writeTrace("    %s: the tills have closed days %v", formatTime(r.now), days)
+		r.writeTrace("    %s: the tills have closed days %v", FormatTime(r.now), days)
 	}
 }

@@ -8,16 +8,17 @@ import (
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	protocol "github.com/storesum/storesum/internal/lane"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
-const outboxRetention = 3*window + 8*oneDay
+const outboxRetention = 3*Window + 8*OneDay
 
 // outbox is a model of one till's outbox. It shares no code with client.Outbox.
 type outbox struct {
 	laneID string
 	// lossCount is part of the outbox's id.
 	lossCount     int
-	lines         []*transaction
+	lines         []*Transaction
 	firstSequence uint64
 	since         time.Duration
 	reconnectTime time.Duration
@@ -36,7 +37,7 @@ func (o *outbox) loseDisk(now time.Duration) {
 
 // deliverBatch sends m up to maxLineCount lines from its cursor on, and a claim if those are all.
 func (o *outbox) deliverBatch(m *machine, now time.Duration, maxLineCount int) []gateway.Rejection {
-	cursor := requireValue(m.gateway.IngestLane(protocol.Header{Lane: o.laneID}, nil)).Lane
+	cursor := RequireValue(m.gateway.IngestLane(protocol.Header{Lane: o.laneID}, nil)).Lane
 	header := protocol.Header{Lane: o.laneID, Outbox: fmt.Sprint("outbox-", o.lossCount), First: cursor.NextSequence}
 	header.Version = protocol.Version
 	if cursor.Outbox != header.Outbox || cursor.NextSequence < o.firstSequence {
@@ -44,20 +45,20 @@ func (o *outbox) deliverBatch(m *machine, now time.Duration, maxLineCount int) [
 	}
 	batch := o.lines[header.First-o.firstSequence:]
 	if len(batch) <= maxLineCount {
-		header.Since, header.Through = startTime.Add(o.since), startTime.Add(now)
+		header.Since, header.Through = StartTime.Add(o.since), StartTime.Add(now)
 	}
 	batch = slices.Clip(batch[:min(len(batch), maxLineCount)])
 	lines := make([]pos.Line, len(batch))
 	for index, t := range batch {
 		lines[index] = pos.Line{Number: index + 1, Transaction: pos.Transaction{
-			ID: t.getID(), Type: t.Type, Time: startTime.Add(t.Time), OriginalID: t.OriginalID, ShopperID: t.Shopper,
+			ID: t.GetID(), Type: t.Type, Time: StartTime.Add(t.Time), OriginalID: t.OriginalID, ShopperID: t.Shopper,
 			Items: t.Lines,
 		}}
 		m.received[t] = true
 	}
-	report := requireValue(m.gateway.IngestLane(header, lines))
+	report := RequireValue(m.gateway.IngestLane(header, lines))
 	if report.IsOutOfSequence || report.Lane.NextSequence != header.First+uint64(len(batch)) {
-		requireNoError(newViolation("wrong_cursor", "the reply to %+v with %d lines is %+v", header, len(batch), report))
+		RequireNoError(NewViolation("wrong_cursor", "the reply to %+v with %d lines is %+v", header, len(batch), report))
 	}
 	return report.Rejected
 }

@@ -8,13 +8,14 @@ import (
 
 	"github.com/storesum/storesum/internal/gateway/pos"
 	protocol "github.com/storesum/storesum/internal/lane"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 // relayLine is one line that a relay has confirmed.
 type relayLine struct {
 	pos.Line
 	// recorded is the transaction that the line states correctly, or nil if it is malformed or misdated.
-	recorded    *transaction
+	recorded    *Transaction
 	confirmedAt time.Duration
 	// windowDays is the correction window at confirmedAt, or 0 for the default.
 	windowDays int
@@ -30,15 +31,15 @@ type relay struct {
 	doubts        string
 }
 
-func buildLine(t *transaction) pos.Line {
+func buildLine(t *Transaction) pos.Line {
 	return pos.Line{Transaction: pos.Transaction{
-		ID: t.getID(), Type: t.Type, Time: startTime.Add(t.Time), OriginalID: t.OriginalID, ShopperID: t.Shopper,
+		ID: t.GetID(), Type: t.Type, Time: StartTime.Add(t.Time), OriginalID: t.OriginalID, ShopperID: t.Shopper,
 		Items: t.Lines,
 	}}
 }
 
-func buildMalformedLine(t *transaction) pos.Line {
-	return pos.Line{Transaction: pos.Transaction{ID: t.getID()}, Err: errors.New("the time is unreadable")}
+func buildMalformedLine(t *Transaction) pos.Line {
+	return pos.Line{Transaction: pos.Transaction{ID: t.GetID()}, Err: errors.New("the time is unreadable")}
 }
 
 func (o *relay) deleteExpired(now time.Duration) {
@@ -49,7 +50,7 @@ func (o *relay) deleteExpired(now time.Duration) {
 
 // deliverBatch sends m up to maxLineCount lines from its cursor on, and a claim if those are all.
 func (o *relay) deliverBatch(m *machine, now time.Duration, maxLineCount int) {
-	cursor := requireValue(m.gateway.IngestLane(protocol.Header{Lane: o.laneID}, nil)).Lane
+	cursor := RequireValue(m.gateway.IngestLane(protocol.Header{Lane: o.laneID}, nil)).Lane
 	header := protocol.Header{
 		Lane: o.laneID, Outbox: "relay", First: cursor.NextSequence, Version: protocol.Version, CopyCount: 2,
 		Doubts: o.doubts,
@@ -59,19 +60,19 @@ func (o *relay) deliverBatch(m *machine, now time.Duration, maxLineCount int) {
 	}
 	batch := o.lines[header.First-o.firstSequence:]
 	if len(batch) <= maxLineCount {
-		header.Since, header.Through = startTime.Add(max(now-outboxRetention, 0)), startTime.Add(now)
+		header.Since, header.Through = StartTime.Add(max(now-outboxRetention, 0)), StartTime.Add(now)
 	}
 	var lines []pos.Line
 	for index, line := range slices.Clip(batch[:min(len(batch), maxLineCount)]) {
 		line.Number, m.received[line.recorded] = index+1, true
 		lines = append(lines, line.Line)
 		header.Confirmations = append(header.Confirmations, protocol.Confirmation{
-			Time: startTime.Add(line.confirmedAt).Unix(), WindowDays: cmp.Or(line.windowDays, windowDays), Origin: line.origin,
+			Time: StartTime.Add(line.confirmedAt).Unix(), WindowDays: cmp.Or(line.windowDays, WindowDays), Origin: line.origin,
 		})
 	}
-	report := requireValue(m.gateway.IngestLane(header, lines))
+	report := RequireValue(m.gateway.IngestLane(header, lines))
 	if report.IsOutOfSequence {
-		requireNoError(newViolation("wrong_cursor", "the reply to %+v is %+v", header, report))
+		RequireNoError(NewViolation("wrong_cursor", "the reply to %+v is %+v", header, report))
 	}
 	o.doubts = report.Doubts
 	if o.doubts != header.Doubts {

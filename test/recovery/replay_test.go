@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 	inputEarlyLane        action = "early_lane"
 	inputWrappedIDs       action = "wrapped_ids"
 
-	maxEditedWindowDays = windowDays + 2
+	maxEditedWindowDays = WindowDays + 2
 	earlyLaneIndex      = laneCount - 1
 )
 
@@ -42,9 +43,9 @@ type replayRunner struct {
 	*doubtRunner
 	inputs []action
 	// originals have no return and no void yet. lateRefunds are dated, and not confirmed yet.
-	originals, lateRefunds []*transaction
+	originals, lateRefunds []*Transaction
 	// earlyDays have a sale that only the early lane and the active gateway have.
-	earlyDays daySet
+	earlyDays DaySet
 	// deletedThrough bounds the times of the transactions that a gateway has deleted under an earlier window.
 	deletedThrough time.Duration
 	// editsAtTakeover adds a window edit that only the successor receives.
@@ -54,7 +55,7 @@ type replayRunner struct {
 }
 
 func TestRandomTakeoversChangeNoExactDay(t *testing.T) {
-	runSeeds(t, listSeeds(*failoverSeedCount), func(seed uint64) (map[string]int, error) {
+	RunSeeds(t, ListSeeds(*failoverSeedCount), func(seed uint64) (map[string]int, error) {
 		r := newReplayRunner(seed, nil)
 		return r.counters, r.runHistory()
 	}, func(t *testing.T, seed uint64, err error) {
@@ -99,21 +100,21 @@ func newReplayRunner(seed uint64, trace io.Writer) *replayRunner {
 	r := &replayRunner{doubtRunner: newDoubtRunner(seed, trace), editsAtTakeover: seed%5 == 0, hasLateVoids: seed%5 < 2}
 	r.isClean, r.faultRate, r.lacksOracle = seed%3 == 0, 0, true
 	for index, input := range replayInputs {
-		if index < ordinaryInputCount && r.drawEvent(0.6) || !r.isClean && r.drawEvent(0.3) {
+		if index < ordinaryInputCount && r.DrawEvent(0.6) || !r.isClean && r.DrawEvent(0.3) {
 			r.inputs = append(r.inputs, input)
 		}
 	}
 	r.catalog = r.catalog.Clone()
 	r.catalog.Stores[0].Lanes = slices.Clone(r.catalog.Stores[0].Lanes) // All histories share the original.
-	r.catalog.Stores[0].Lanes[earlyLaneIndex].From = new(toDate(maxDay))
+	r.catalog.Stores[0].Lanes[earlyLaneIndex].From = new(ToDate(MaxDay))
 	return r
 }
 
 func (r *replayRunner) drawInput(input action, rate float64) bool {
-	if !slices.Contains(r.inputs, input) || !r.drawEvent(rate) {
+	if !slices.Contains(r.inputs, input) || !r.DrawEvent(rate) {
 		return false
 	}
-	r.writeTrace("%s: %s", formatTime(r.now), input)
+	r.writeTrace("%s: %s", FormatTime(r.now), input)
 	r.counters[string(input)]++
 	return true
 }
@@ -126,11 +127,11 @@ func (r *replayRunner) getActive() *machine {
 }
 
 func (r *replayRunner) runHistory() error {
-	return catchFailure(func() {
+	return CatchFailure(func() {
 		r.startMachine(r.machines[0])
 		day := 0
 		for range 2 {
-			for lastDay := day + 3 + r.random.IntN(24); day < lastDay; day++ {
+			for lastDay := day + 3 + r.Random.IntN(24); day < lastDay; day++ {
 				r.runDay(day, true)
 			}
 			day = r.checkTakeover(day)
@@ -142,14 +143,14 @@ func (r *replayRunner) runHistory() error {
 func (r *replayRunner) checkTakeover(day int) int {
 	previous, lost := r.latest, r.getActive()
 	if r.isConnected(earlyLaneIndex) && r.drawInput(inputEarlyLane, 0.6) {
-		r.earlyDays |= newDaySet(day-1, day-1)
+		r.earlyDays |= NewDaySet(day-1, day-1)
 		r.confirm(earlyLaneIndex, r.newTransaction(pos.Sale, r.now))
 		for _, index := range []int{earlyLaneIndex, 0, 1} {
 			r.relays[index].deliverBatch(lost, r.now, unlimitedLineCount)
 		}
-		r.outboxes[earlyLaneIndex].reconnectTime = maxDay * oneDay
+		r.outboxes[earlyLaneIndex].reconnectTime = MaxDay * OneDay
 	}
-	r.writeTrace("%s: takeover", formatTime(r.now))
+	r.writeTrace("%s: takeover", FormatTime(r.now))
 	r.counters["clean_takeovers"]++
 	r.stopMachine(lost)
 	if r.editsAtTakeover {
@@ -164,42 +165,42 @@ func (r *replayRunner) checkTakeover(day int) int {
 		day++
 	}
 	r.checkAdoptedDays(previous)
-	if r.isClean && r.latest.flaggedDays != 0 {
-		requireNoError(newViolation("flag_after_clean_takeover", "%s", r.latest.formatCoverage()))
+	if r.isClean && r.latest.FlaggedDays != 0 {
+		RequireNoError(NewViolation("flag_after_clean_takeover", "%s", r.latest.FormatCoverage()))
 	}
 	return day
 }
 
 // checkAdoptedDays requires that no day which was and is exact has changed, and that no silence has ended.
-func (r *replayRunner) checkAdoptedDays(previous *version) {
+func (r *replayRunner) checkAdoptedDays(previous *Version) {
 	current := r.latest
 	if days := listSilentDays(previous) &^ listSilentDays(current); days != 0 {
-		requireNoError(newViolation("silence_ends_without_evidence", "days %v", days))
+		RequireNoError(NewViolation("silence_ends_without_evidence", "days %v", days))
 	}
-	if days := r.earlyDays & current.finalDays &^ current.flaggedDays; days != 0 {
-		requireNoError(newViolation("early_lane_is_lost", "days %v", days))
+	if days := r.earlyDays & current.FinalDays &^ current.FlaggedDays; days != 0 {
+		RequireNoError(NewViolation("early_lane_is_lost", "days %v", days))
 	}
-	for _, group := range current.groups {
-		if !current.isExact(group) || !previous.isExact(group) || previous.extendToGroups(group) != group {
+	for _, group := range current.Groups {
+		if !current.IsExact(group) || !previous.IsExact(group) || previous.ExtendToGroups(group) != group {
 			continue
 		}
 		r.counters["unchanged_day_checks"]++
-		before, after := previous.sumDays(group), current.sumDays(group)
+		before, after := previous.SumDays(group), current.SumDays(group)
 		// A refund by sale date is pending until the day of its payment is final.
-		isRevisable := slices.Max(group.listDays()) >= toOffset(previous.summary.RevisableSince)
-		if isRevisable && previous.summary.HasPendingReturns {
-			before.refunds = after.refunds
+		isRevisable := slices.Max(group.ListDays()) >= ToOffset(previous.Summary.RevisableSince)
+		if isRevisable && previous.Summary.HasPendingReturns {
+			before.Refunds = after.Refunds
 		}
 		if before != after {
-			requireNoError(newViolation("takeover_changes_exact_day", "days %v: %+v, expected %+v", group, after, before))
+			RequireNoError(NewViolation("takeover_changes_exact_day", "days %v: %+v, expected %+v", group, after, before))
 		}
 	}
 }
 
-func listSilentDays(v *version) (days daySet) {
-	for _, gap := range v.summary.GetGaps() {
+func listSilentDays(v *Version) (days DaySet) {
+	for _, gap := range v.Summary.GetGaps() {
 		if gap.Reason == wire.Gap_NO_TRANSACTIONS {
-			days |= toDaySet(gap)
+			days |= ToDaySet(gap)
 		}
 	}
 	return days
@@ -207,7 +208,7 @@ func listSilentDays(v *version) (days daySet) {
 
 // runDay has too few shoppers for the cells of its first hours, so that those are folded.
 func (r *replayRunner) runDay(day int, hasInputs bool) {
-	start, isOutage := time.Duration(day)*oneDay, hasInputs && day > 2 && r.drawInput(inputTillOutage, 0.1)
+	start, isOutage := time.Duration(day)*OneDay, hasInputs && day > 2 && r.drawInput(inputTillOutage, 0.1)
 	r.now = start + 18*time.Hour
 	for hour := time.Duration(9); hour < 18; hour++ {
 		saleCount := 7
@@ -219,7 +220,7 @@ func (r *replayRunner) runDay(day int, hasInputs bool) {
 		for index := range time.Duration(saleCount) {
 			sale := r.newTransaction(pos.Sale, start+hour*time.Hour+4*index*time.Minute)
 			r.originals = append(r.originals, sale)
-			r.confirm(r.random.IntN(earlyLaneIndex), sale)
+			r.confirm(r.Random.IntN(earlyLaneIndex), sale)
 		}
 	}
 	if hasInputs {
@@ -233,21 +234,21 @@ func (r *replayRunner) runDay(day int, hasInputs bool) {
 	r.runMachines()
 }
 
-func (r *replayRunner) newTransaction(kind pos.Type, instant time.Duration) *transaction {
-	day := getDay(r.now)
+func (r *replayRunner) newTransaction(kind pos.Type, instant time.Duration) *Transaction {
+	day := GetDay(r.now)
 	r.receiptCounts[day]++
-	t := &transaction{Key: fmt.Sprint(day, "-", r.receiptCounts[day]), Type: kind, Time: instant}
+	t := &Transaction{Key: fmt.Sprint(day, "-", r.receiptCounts[day]), Type: kind, Time: instant}
 	t.Shopper = "s" + t.Key
 	if slices.Contains(r.inputs, inputWrappedIDs) {
 		t.ReusedID = fmt.Sprint(day%idPeriodDays, "-", r.receiptCounts[day])
 	}
 	if kind != pos.Void {
-		t.Lines = []pos.Item{{Category: categories[0], Units: 1, AmountCents: 100 + r.random.Int64N(9000)}}
+		t.Lines = []pos.Item{{Category: Categories[0], Units: 1, AmountCents: 100 + r.Random.Int64N(9000)}}
 	}
 	return t
 }
 
-func (r *replayRunner) confirm(laneIndex int, t *transaction) {
+func (r *replayRunner) confirm(laneIndex int, t *Transaction) {
 	o := &r.relays[laneIndex]
 	o.deleteExpired(r.now)
 	o.lines = append(o.lines,
@@ -257,30 +258,30 @@ func (r *replayRunner) confirm(laneIndex int, t *transaction) {
 // addRefunds adds returns of any age, and voids whose originals are retained. A late return arrives in its own window,
 // and perhaps after the deletion of its sale.
 func (r *replayRunner) addRefunds() {
-	currentWindow := time.Duration(r.catalog.CorrectionWindowDays) * oneDay
+	currentWindow := time.Duration(r.catalog.CorrectionWindowDays) * OneDay
 	for _, refund := range r.lateRefunds {
 		if r.now-refund.Time < currentWindow {
 			r.confirm(0, refund)
 		}
 	}
 	r.lateRefunds = nil
-	for range r.random.IntN(6) {
-		index := len(r.originals) - 1 - r.random.IntN(min(len(r.originals), 70*(maxEditedWindowDays+2)))
+	for range r.Random.IntN(6) {
+		index := len(r.originals) - 1 - r.Random.IntN(min(len(r.originals), 70*(maxEditedWindowDays+2)))
 		sale := r.originals[index]
 		refund := r.newTransaction(pos.Return, r.now-time.Minute)
-		refund.OriginalID, refund.Lines = sale.getID(), sale.Lines
+		refund.OriginalID, refund.Lines = sale.GetID(), sale.Lines
 		isRetained := sale.Time > max(r.now-currentWindow, r.deletedThrough)
 		switch {
 		case r.drawInput(inputLateRefund, 0.3):
-			if r.hasLateVoids && getDay(sale.Time) < getDay(r.now) {
+			if r.hasLateVoids && GetDay(sale.Time) < GetDay(r.now) {
 				refund.Type, refund.Lines = pos.Void, sale.Lines[:index%2]
 			}
 			r.lateRefunds = append(r.lateRefunds, refund)
-		case isRetained && getDay(sale.Time) < getDay(r.now) && r.drawEvent(0.4):
+		case isRetained && GetDay(sale.Time) < GetDay(r.now) && r.DrawEvent(0.4):
 			refund.Type, refund.Lines = pos.Void, nil
 			fallthrough
 		default:
-			r.confirm(r.random.IntN(earlyLaneIndex), refund)
+			r.confirm(r.Random.IntN(earlyLaneIndex), refund)
 		}
 		r.originals = slices.Delete(r.originals, index, index+1)
 	}
@@ -288,15 +289,15 @@ func (r *replayRunner) addRefunds() {
 
 func (r *replayRunner) addOperatorInputs() {
 	if r.drawInput(inputResolvedConflict, 0.15) {
-		index := len(r.originals) - 1 - r.random.IntN(min(len(r.originals), 70*r.catalog.CorrectionWindowDays))
+		index := len(r.originals) - 1 - r.Random.IntN(min(len(r.originals), 70*r.catalog.CorrectionWindowDays))
 		conflict := r.newTransaction(pos.Sale, r.now)
-		conflict.ReusedID, r.originals = r.originals[index].getID(), slices.Delete(r.originals, index, index+1)
-		r.confirm(r.random.IntN(earlyLaneIndex), conflict)
+		conflict.ReusedID, r.originals = r.originals[index].GetID(), slices.Delete(r.originals, index, index+1)
+		r.confirm(r.Random.IntN(earlyLaneIndex), conflict)
 		r.runMachines()
 		r.resolveRejections(conflict)
 	}
 	if r.drawInput(inputResolvedClosure, 0.1) {
-		r.editCatalog(func(catalog *chain.Catalog) { catalog.Stores[0].Closed = new(toDate(getDay(r.now) - 1)) })
+		r.editCatalog(func(catalog *chain.Catalog) { catalog.Stores[0].Closed = new(ToDate(GetDay(r.now) - 1)) })
 		rejected := r.newTransaction(pos.Sale, r.now)
 		r.confirm(0, rejected)
 		r.runMachines()
@@ -309,17 +310,17 @@ func (r *replayRunner) addOperatorInputs() {
 }
 
 func (r *replayRunner) editWindow(catalog *chain.Catalog) {
-	r.deletedThrough = max(r.deletedThrough, r.now-time.Duration(catalog.CorrectionWindowDays)*oneDay)
-	catalog.CorrectionWindowDays = 2 + r.random.IntN(maxEditedWindowDays-1)
+	r.deletedThrough = max(r.deletedThrough, r.now-time.Duration(catalog.CorrectionWindowDays)*OneDay)
+	catalog.CorrectionWindowDays = 2 + r.Random.IntN(maxEditedWindowDays-1)
 	r.writeTrace("    correction_window_days=%d", catalog.CorrectionWindowDays)
 }
 
 // resolveRejections enters sale again under a new id if the gateway has rejected it.
-func (r *replayRunner) resolveRejections(sale *transaction) {
-	isOwn := func(entry gateway.RejectedEntry) bool { return entry.ID == sale.getID() }
-	if active := r.getActive().gateway; slices.ContainsFunc(requireValue(active.ListRejected()), isOwn) {
+func (r *replayRunner) resolveRejections(sale *Transaction) {
+	isOwn := func(entry gateway.RejectedEntry) bool { return entry.ID == sale.GetID() }
+	if active := r.getActive().gateway; slices.ContainsFunc(RequireValue(active.ListRejected()), isOwn) {
 		r.confirm(0, r.newTransaction(pos.Sale, sale.Time))
-		requireValue(active.ResolveRejections([]string{sale.getID()}))
+		RequireValue(active.ResolveRejections([]string{sale.GetID()}))
 	}
 }
 
@@ -331,5 +332,5 @@ func (r *replayRunner) reviseCatalog(edit func(*chain.Catalog)) {
 
 func (r *replayRunner) editCatalog(edit func(*chain.Catalog)) {
 	r.reviseCatalog(edit)
-	requireNoError(r.getActive().gateway.SetCatalog(r.catalog))
+	RequireNoError(r.getActive().gateway.SetCatalog(r.catalog))
 }

@@ -7,18 +7,16 @@ import (
 	"log/slog"
 	"math/bits"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/vfs/memfs"
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 const (
@@ -30,51 +28,6 @@ const (
 	currency    = "EUR"
 )
 
-var getCatalog = sync.OnceValue(func() *chain.Catalog {
-	catalog := requireValue(chainfile.Compile(&chainfile.File{
-		Regions:     []chain.Named{{ID: "north"}},
-		Stores:      []chainfile.FileStore{{ID: "S1", Region: "north", TimeZone: "UTC"}},
-		Departments: []chain.Named{{ID: "dairy"}, {ID: "bakery"}},
-		Categories: []chainfile.FileCategory{
-			{ID: "milk", Department: "dairy"}, {ID: "butter", Department: "dairy"}, {ID: "bread", Department: "bakery"},
-		},
-		Aggregators: []chainfile.FileAggregator{{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}},
-
-		CorrectionWindowDays: windowDays,
-	}, nil))
-	catalog.ChainID = "test"
-	return catalog.ForStore(0)
-})
-
-// runFailure is the panic value that ends a run.
-type runFailure struct{ err error }
-
-func requireNoError(err error) {
-	if err != nil {
-		panic(runFailure{err})
-	}
-}
-
-func requireValue[T any](value T, err error) T {
-	requireNoError(err)
-	return value
-}
-
-// catchFailure returns the error with which run fails, which may be a panic of the gateway.
-func catchFailure(run func()) (err error) {
-	defer func() {
-		switch value := recover().(type) {
-		case nil:
-		case runFailure:
-			err = value.err
-		default:
-			err = newViolation("panic", "%v\n%s", value, debug.Stack())
-		}
-	}()
-	run()
-	return nil
-}
-
 // runner executes one history.
 type runner struct {
 	history
@@ -85,23 +38,23 @@ type runner struct {
 	disk         *memfs.Directory
 	gateway      *gateway.Gateway
 	protocol     *uplink.Protocol
-	central      central
+	central      Central
 	// reconnectTime is the end of the current disconnection from the central tier.
 	reconnectTime time.Duration
 	snapshots     []snapshot
 	startCount    uint64
 
 	// journal has each transaction that a till has uploaded, even if it was rejected or lost, in that order.
-	journal []*transaction
+	journal []*Transaction
 	// journalLengths has each length of journal since the last step that is known to release. A version reflects one.
 	journalLengths []int
-	oracles        map[int]*oracle // By length of journal.
+	oracles        map[int]*Oracle // By length of journal.
 	// latest is the last version that reached the central tier, even if that has lost it since.
-	latest *version
+	latest *Version
 	// affectedDays are those that a fault, a rejection or outdated control totals may flag.
-	affectedDays daySet
+	affectedDays DaySet
 	// reversibleDays may be unverified, but no gap, because a lost void could reverse one of their refunds.
-	reversibleDays daySet
+	reversibleDays DaySet
 	// awaitsAdoption is set from a disk fault until the next sync.
 	awaitsAdoption bool
 	// hasUnmarkedRecords is set if a release before 0.6.0 has written the directory.
@@ -115,18 +68,18 @@ type runner struct {
 }
 
 func newRunner(h history, trace io.Writer) *runner {
-	catalog := getCatalog().Clone()
-	for _, day := range h.closureDays.listDays() {
-		catalog.Stores[0].Closures = append(catalog.Stores[0].Closures, cell.DayRange{First: toDate(day), Last: toDate(day)})
+	catalog := GetCatalog().Clone()
+	for _, day := range h.closureDays.ListDays() {
+		catalog.Stores[0].Closures = append(catalog.Stores[0].Closures, cell.DayRange{First: ToDate(day), Last: ToDate(day)})
 	}
 	return &runner{history: h, storeCatalog: catalog, affectedDays: h.currencyDays,
-		trace: trace, counters: map[string]int{}, latest: readVersion(crdt.State{}),
-		journalLengths: []int{0}, oracles: map[int]*oracle{}, operator: operator{sentTotals: map[int]string{}}}
+		trace: trace, counters: map[string]int{}, latest: ReadVersion(crdt.State{}),
+		journalLengths: []int{0}, oracles: map[int]*Oracle{}, operator: operator{sentTotals: map[int]string{}}}
 }
 
 // runHistory returns the first violation, or an unexpected error of the gateway.
 func (r *runner) runHistory() error {
-	return catchFailure(func() {
+	return CatchFailure(func() {
 		r.startGateway(nil, false)
 		r.runSteps()
 		r.finishHistory()
@@ -141,8 +94,8 @@ func (r *runner) writeTrace(format string, arguments ...any) {
 
 func (r *runner) startGateway(files map[string][]byte, isRebuild bool) {
 	r.disk = memfs.New(files)
-	r.gateway = requireValue(gateway.Open(gateway.Config{Directory: r.disk, Catalog: r.storeCatalog,
-		ManualTime: startTime.Add(r.now), Rebuild: isRebuild, Logger: slog.New(slog.DiscardHandler)}))
+	r.gateway = RequireValue(gateway.Open(gateway.Config{Directory: r.disk, Catalog: r.storeCatalog,
+		ManualTime: StartTime.Add(r.now), Rebuild: isRebuild, Logger: slog.New(slog.DiscardHandler)}))
 	r.hasEarlyRestart = r.hasEarlyRestart || r.gateway.GetSummary().GetDigest() == 0
 	r.startCount++
 	r.protocol = uplink.NewProtocol(0, r.gateway, r.startCount)
@@ -167,8 +120,8 @@ func (r *runner) runStep(s step, random *rand.Rand) {
 		r.closeDays(s.days)
 	case actionClearGaps:
 		r.resubmitConflicts() // A clearing discards them, and the void of one then means the first owner of its id.
-		days := s.days.listDays()
-		requireValue(r.gateway.ClearGaps(toDate(slices.Min(days)), toDate(slices.Max(days))))
+		days := s.days.ListDays()
+		RequireValue(r.gateway.ClearGaps(ToDate(slices.Min(days)), ToDate(slices.Max(days))))
 	case actionSettle:
 		r.settleStore()
 	case actionDisconnect:
@@ -187,14 +140,14 @@ func (r *runner) advanceClock(end time.Duration) {
 	for r.now < end {
 		r.now = min(end, r.now+maxStepInterval)
 		r.isPrivacyExempt = r.isPrivacyExempt || r.now > r.lastAcceptTime+idleTimeout
-		requireValue(r.gateway.SetManualClock(startTime.Add(r.now)))
+		RequireValue(r.gateway.SetManualClock(StartTime.Add(r.now)))
 		r.journalLengths = []int{len(r.journal)}
 		r.syncCentral()
 		r.runOperator()
 	}
 }
 
-func (r *runner) uploadTransactions(transactions []*transaction) {
+func (r *runner) uploadTransactions(transactions []*Transaction) {
 	r.journal = append(r.journal, transactions...)
 	r.journalLengths = append(r.journalLengths, len(r.journal))
 	r.affectedDays |= r.listOutdatedTotals()
@@ -203,7 +156,7 @@ func (r *runner) uploadTransactions(transactions []*transaction) {
 }
 
 func (r *runner) settleStore() {
-	requireValue(r.gateway.Settle())
+	RequireValue(r.gateway.Settle())
 	r.isPrivacyExempt, r.journalLengths = true, []int{len(r.journal)}
 }
 
@@ -216,57 +169,57 @@ func (r *runner) syncCentral() {
 		r.recordAdoption()
 	}
 	for range maxRequestCount {
-		request := requireValue(r.protocol.PollRequest())
+		request := RequireValue(r.protocol.PollRequest())
 		if request == nil {
 			r.isPrivacyExempt = r.now > r.lastAcceptTime+idleTimeout
 			return
 		}
-		previous := r.central.state.Summary
-		reply := requireValue(r.central.handleRequest(request))
+		previous := r.central.State.Summary
+		reply := RequireValue(r.central.HandleRequest(request))
 		if err := r.protocol.HandleMessage(reply); reply.GetRefusal() == nil {
-			requireNoError(err)
+			RequireNoError(err)
 		}
-		if r.central.state.Summary != previous {
-			r.checkVersion(readVersion(r.central.state))
+		if r.central.State.Summary != previous {
+			r.checkVersion(ReadVersion(r.central.State))
 		}
 	}
-	requireNoError(newViolation("endless_sync", "the gateway has sent %d requests", maxRequestCount))
+	RequireNoError(NewViolation("endless_sync", "the gateway has sent %d requests", maxRequestCount))
 }
 
-func (r *runner) getOracle(journalLength int) *oracle {
+func (r *runner) getOracle(journalLength int) *Oracle {
 	if r.oracles[journalLength] == nil {
-		r.oracles[journalLength] = computeOracle(r.journal[:journalLength])
+		r.oracles[journalLength] = ComputeOracle(r.journal[:journalLength])
 	}
 	return r.oracles[journalLength]
 }
 
-func (r *runner) checkVersion(current *version) {
+func (r *runner) checkVersion(current *Version) {
 	previous := r.latest
 	r.latest = current
-	if r.trace != nil && len(r.journal) > 0 && current.formatChanges(previous) != "" {
-		r.writeTrace("        %s, version %d: %s", formatTime(r.now), current.summary.Version,
-			current.formatChanges(previous))
+	if r.trace != nil && len(r.journal) > 0 && current.FormatChanges(previous) != "" {
+		r.writeTrace("        %s, version %d: %s", FormatTime(r.now), current.Summary.Version,
+			current.FormatChanges(previous))
 	}
 	if *writesFixtures {
 		return
 	}
 	var totalsError error
 	for _, length := range slices.Backward(r.journalLengths) {
-		totalsError = checkTotals(current, r.getOracle(length))
+		totalsError = CheckTotals(current, r.getOracle(length))
 		if totalsError == nil {
 			break
 		}
 	}
-	requireNoError(cmp.Or(totalsError, checkSums(current), checkFlags(current, r.affectedDays, r.reversibleDays)))
+	RequireNoError(cmp.Or(totalsError, CheckSums(current), CheckFlags(current, r.affectedDays, r.reversibleDays)))
 	if r.storeCatalog.Currency == "" {
-		requireNoError(checkCurrencies(current, r.currencyDays))
+		RequireNoError(CheckCurrencies(current, r.currencyDays))
 	}
-	if !r.isPrivacyExempt && current.summary.Digest != previous.summary.GetDigest() {
-		requireNoError(checkPrivacy(previous, current, r.journal, r.adoptedDays))
+	if !r.isPrivacyExempt && current.Summary.Digest != previous.Summary.GetDigest() {
+		RequireNoError(CheckPrivacy(previous, current, r.journal, r.adoptedDays))
 	}
 	r.counters["versions"]++
-	for _, group := range current.groups {
-		if current.isExact(group) {
+	for _, group := range current.Groups {
+		if current.IsExact(group) {
 			r.counters["exact_day_checks"] += bits.OnesCount64(uint64(group))
 		}
 	}
@@ -275,40 +228,40 @@ func (r *runner) checkVersion(current *version) {
 // finishHistory ends the last day and settles. After whole replays, every day must then be exact.
 func (r *runner) finishHistory() {
 	// The tills' clocks may be ahead, and the operator needs a connection for the replay.
-	lastDay := getDay(max(r.now+time.Hour, r.reconnectTime, r.replayTime) + maxStepInterval)
-	r.advanceClock(time.Duration(lastDay+1)*oneDay + time.Hour)
+	lastDay := GetDay(max(r.now+time.Hour, r.reconnectTime, r.replayTime) + maxStepInterval)
+	r.advanceClock(time.Duration(lastDay+1)*OneDay + time.Hour)
 	if r.currencyDays != 0 {
 		r.storeCatalog = r.storeCatalog.Clone()
 		r.storeCatalog.Currency, r.storeCatalog.Revision = currency, r.storeCatalog.Revision+1
-		requireNoError(r.gateway.SetCatalog(r.storeCatalog))
+		RequireNoError(r.gateway.SetCatalog(r.storeCatalog))
 	}
 	r.settleStore()
 	r.syncCentral()
-	if slices.ContainsFunc(r.latest.cells, func(c cell.Cell) bool { return c.View == cell.ViewBreakdownIn }) {
+	if slices.ContainsFunc(r.latest.Cells, func(c cell.Cell) bool { return c.View == cell.ViewBreakdownIn }) {
 		r.counters["histories_with_breakdown"]++
 	}
-	var tradingDays daySet
+	var tradingDays DaySet
 	for _, t := range r.journal {
-		tradingDays |= newDaySet(getDay(t.Time), getDay(t.Time))
+		tradingDays |= NewDaySet(GetDay(t.Time), GetDay(t.Time))
 	}
-	flaggedDays := r.latest.flaggedDays & tradingDays
+	flaggedDays := r.latest.FlaggedDays & tradingDays
 	for _, gap := range r.gateway.GetStatus().Unverifiable {
 		if r.hasUnmarkedRecords && gap.Reason == "unlinked_refund" { // Those of a replay can be an import's.
-			firstDay := cell.GetDay(startTime)
-			flaggedDays &^= newDaySet(int(gap.First-firstDay), int(gap.Last-firstDay))
+			firstDay := cell.GetDay(StartTime)
+			flaggedDays &^= NewDaySet(int(gap.First-firstDay), int(gap.Last-firstDay))
 		}
 	}
 	switch {
 	case !r.hasWholeReplays && flaggedDays != 0:
 		r.counters["histories_with_final_flag"]++
-	case !r.hasWholeReplays || len(r.latest.cells) == 0: // A store with too few buyers in all releases nothing.
+	case !r.hasWholeReplays || len(r.latest.Cells) == 0: // A store with too few buyers in all releases nothing.
 	case flaggedDays != 0:
-		requireNoError(newViolation("flag_after_whole_replay", "%s", r.latest.formatCoverage()))
-	case tradingDays&^r.latest.finalDays != 0:
-		requireNoError(newViolation("withheld_after_settle", "%s", r.latest.formatCoverage()))
+		RequireNoError(NewViolation("flag_after_whole_replay", "%s", r.latest.FormatCoverage()))
+	case tradingDays&^r.latest.FinalDays != 0:
+		RequireNoError(NewViolation("withheld_after_settle", "%s", r.latest.FormatCoverage()))
 	default:
-		if totals := requireValue(r.gateway.GetTotals()); totals.Recorded != totals.Released {
-			requireNoError(newViolation("recorded_differs", "the totals after a settle are %+v", totals))
+		if totals := RequireValue(r.gateway.GetTotals()); totals.Recorded != totals.Released {
+			RequireNoError(NewViolation("recorded_differs", "the totals after a settle are %+v", totals))
 		}
 	}
 }

@@ -1,33 +1,12 @@
 package recovery
 
 import (
-	"errors"
 	"slices"
+
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
-// getProperty returns the name of the property that err violates, or "" for nil.
-func getProperty(err error) string {
-	if failed, isViolation := errors.AsType[*violation](err); isViolation {
-		return failed.property
-	} else if err != nil {
-		return "unexpected_error"
-	}
-	return ""
-}
-
-// removeChunks removes from items each chunk, of halving sizes, without which isFailing holds.
-func removeChunks[T any](items []T, isFailing func([]T) bool) []T {
-	for size := (len(items) + 1) / 2; size > 0; size /= 2 {
-		for end := len(items); end > 0; end -= size {
-			if candidate := slices.Concat(items[:max(end-size, 0)], items[end:]); isFailing(candidate) {
-				items = candidate
-			}
-		}
-	}
-	return items
-}
-
-func (h history) listTransactions() (transactions []*transaction) {
+func (h history) listTransactions() (transactions []*Transaction) {
 	for _, s := range h.steps {
 		transactions = append(transactions, s.transactions...)
 	}
@@ -39,22 +18,22 @@ func (h history) selectSteps(steps []step) history {
 	return h
 }
 
-func (h history) selectTransactions(selected []*transaction) history {
+func (h history) selectTransactions(selected []*Transaction) history {
 	h.steps = slices.Clone(h.steps)
 	for index, s := range h.steps {
 		h.steps[index].transactions = slices.DeleteFunc(slices.Clone(s.transactions),
-			func(t *transaction) bool { return !slices.Contains(selected, t) })
+			func(t *Transaction) bool { return !slices.Contains(selected, t) })
 	}
 	return h
 }
 
 // shrinkHistory returns a part of h that violates property, and does not without any one step or transaction.
 func shrinkHistory(h history, property string) history {
-	isFailing := func(candidate history) bool { return getProperty(newRunner(candidate, nil).runHistory()) == property }
+	isFailing := func(candidate history) bool { return GetProperty(newRunner(candidate, nil).runHistory()) == property }
 	for previousSize := -1; previousSize != len(h.steps)+len(h.listTransactions()); {
 		previousSize = len(h.steps) + len(h.listTransactions())
-		h = h.selectSteps(removeChunks(h.steps, func(steps []step) bool { return isFailing(h.selectSteps(steps)) }))
-		h = h.selectTransactions(removeChunks(h.listTransactions(), func(selected []*transaction) bool {
+		h = h.selectSteps(RemoveChunks(h.steps, func(steps []step) bool { return isFailing(h.selectSteps(steps)) }))
+		h = h.selectTransactions(RemoveChunks(h.listTransactions(), func(selected []*Transaction) bool {
 			return isFailing(h.selectTransactions(selected))
 		}))
 	}

@@ -1,4 +1,4 @@
-package recovery
+package storetest
 
 import (
 	"slices"
@@ -8,36 +8,36 @@ import (
 
 // refund is one refunded line.
 type refund struct {
-	amount
+	Amount
 	paidDay int
 	// isSuperseded marks a refund that is no part of the totals, but may have been before a later transaction arrived.
 	isSuperseded bool
 }
 
-// expectedDay holds the totals of one day, with each void of a sale as a refund.
-type expectedDay struct {
-	sales, refundsPaid amount
-	salesByCategory    [3]amount // In the order of categories.
-	// refunds has those that are booked on this day by sale date.
+// ExpectedDay holds the totals of one day, with each void of a sale as a refund.
+type ExpectedDay struct {
+	Sales, RefundsPaid Amount
+	salesByCategory    [3]Amount // In the order of categories.
+	// Refunds has those that are booked on this day by sale date.
 	refunds []refund
 	// cancellableSales are voided whole on their own day. Each may be absent from sales and from both refund bases.
-	cancellableSales []amount
-	transactionCount int64
+	cancellableSales []Amount
+	TransactionCount int64
 }
 
-// oracle computes the effects of a set of transactions from docs/reference/gateway.md. It has no state, so neither
+// Oracle computes the effects of a set of transactions from docs/reference/gateway.md. It has no state, so neither
 // the order of arrival nor a fault can change its result.
-type oracle [maxDay + 1]expectedDay
+type Oracle [MaxDay + 1]ExpectedDay
 
-func computeOracle(transactions []*transaction) *oracle {
-	result := &oracle{}
-	byKey, earliestVoids := make(map[string]*transaction, len(transactions)), map[string]*transaction{}
+func ComputeOracle(transactions []*Transaction) *Oracle {
+	result := &Oracle{}
+	byKey, earliestVoids := make(map[string]*Transaction, len(transactions)), map[string]*Transaction{}
 	for _, t := range transactions {
 		byKey[t.Key] = t
-		result[getDay(t.Time)].transactionCount++
+		result[GetDay(t.Time)].TransactionCount++
 	}
 	// Until a conflict arrives, its void means the first owner of the id.
-	findVoidedKey := func(void *transaction) string {
+	findVoidedKey := func(void *Transaction) string {
 		if byKey[void.OriginalKey] != nil {
 			return void.OriginalKey
 		}
@@ -77,20 +77,20 @@ func computeOracle(transactions []*transaction) *oracle {
 	return result
 }
 
-func sumSale(sale *transaction) amount { return sumLines(sale.Lines...).add(amount{footfall: 1}) }
+func sumSale(sale *Transaction) Amount { return SumLines(sale.Lines...).add(Amount{Footfall: 1}) }
 
-func (o *oracle) addSale(sale *transaction) {
-	day := &o[getDay(sale.Time)]
-	day.sales = day.sales.add(sumSale(sale))
+func (o *Oracle) addSale(sale *Transaction) {
+	day := &o[GetDay(sale.Time)]
+	day.Sales = day.Sales.add(sumSale(sale))
 	for _, line := range sale.Lines {
-		sum := &day.salesByCategory[slices.Index(categories, line.Category)]
-		*sum = sum.add(sumLines(line))
+		sum := &day.salesByCategory[slices.Index(Categories, line.Category)]
+		*sum = sum.add(SumLines(line))
 	}
 }
 
 // addVoid adds the refunds of void. original is nil if it has not arrived.
-func (o *oracle) addVoid(original, void *transaction, isEarliest bool, returnedLines []pos.Item) {
-	if original == nil && sumLines(void.Lines...).cents > 0 {
+func (o *Oracle) addVoid(original, void *Transaction, isEarliest bool, returnedLines []pos.Item) {
+	if original == nil && SumLines(void.Lines...).Cents > 0 {
 		o.addRefunds(nil, void, false, void.Lines...)
 	}
 	if original == nil || original.Type != pos.Sale {
@@ -99,29 +99,29 @@ func (o *oracle) addVoid(original, void *transaction, isEarliest bool, returnedL
 	for _, line := range original.Lines {
 		o.addRefunds(original, void, !isEarliest || slices.Contains(returnedLines, line), line)
 	}
-	if day := getDay(original.Time); isEarliest && len(returnedLines) == 0 && day == getDay(void.Time) {
+	if day := GetDay(original.Time); isEarliest && len(returnedLines) == 0 && day == GetDay(void.Time) {
 		o[day].cancellableSales = append(o[day].cancellableSales, sumSale(original))
 	}
 }
 
 // addRefunds books lines on the day of sale or, if sale is nil or before the window, on that of payment.
-func (o *oracle) addRefunds(sale, payment *transaction, isSuperseded bool, lines ...pos.Item) {
-	paidDay := getDay(payment.Time)
+func (o *Oracle) addRefunds(sale, payment *Transaction, isSuperseded bool, lines ...pos.Item) {
+	paidDay := GetDay(payment.Time)
 	saleDay := paidDay
-	if sale != nil && payment.Time-sale.Time <= window {
-		saleDay = getDay(sale.Time)
+	if sale != nil && payment.Time-sale.Time <= Window {
+		saleDay = GetDay(sale.Time)
 	}
 	for _, line := range lines {
-		o[saleDay].refunds = append(o[saleDay].refunds, refund{sumLines(line), paidDay, isSuperseded})
+		o[saleDay].refunds = append(o[saleDay].refunds, refund{SumLines(line), paidDay, isSuperseded})
 	}
 	if !isSuperseded {
-		o[paidDay].refundsPaid = o[paidDay].refundsPaid.add(sumLines(lines...))
+		o[paidDay].RefundsPaid = o[paidDay].RefundsPaid.add(SumLines(lines...))
 	}
 }
 
-func (o *oracle) sumDays(days daySet) (sum expectedDay) {
-	for _, day := range days.listDays() {
-		sum.sales, sum.refundsPaid = sum.sales.add(o[day].sales), sum.refundsPaid.add(o[day].refundsPaid)
+func (o *Oracle) SumDays(days DaySet) (sum ExpectedDay) {
+	for _, day := range days.ListDays() {
+		sum.Sales, sum.RefundsPaid = sum.Sales.add(o[day].Sales), sum.RefundsPaid.add(o[day].RefundsPaid)
 		for index, sales := range o[day].salesByCategory {
 			sum.salesByCategory[index] = sum.salesByCategory[index].add(sales)
 		}

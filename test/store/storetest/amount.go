@@ -1,4 +1,4 @@
-package recovery
+package storetest
 
 import (
 	"fmt"
@@ -19,44 +19,44 @@ const (
 	maxChecksum = 4000
 )
 
-// amount is a sum of sales or of refunds.
-type amount struct{ cents, units, footfall int64 }
+// Amount is a sum of sales or of refunds.
+type Amount struct{ Cents, Units, Footfall int64 }
 
-func sumLines(lines ...pos.Item) (sum amount) {
+func SumLines(lines ...pos.Item) (sum Amount) {
 	for _, line := range lines {
-		sum = sum.add(amount{cents: line.AmountCents, units: line.Units})
+		sum = sum.add(Amount{Cents: line.AmountCents, Units: line.Units})
 	}
 	return sum
 }
 
-func (a amount) add(other amount) amount {
-	return amount{a.cents + other.cents, a.units + other.units, a.footfall + other.footfall}
+func (a Amount) add(other Amount) Amount {
+	return Amount{a.Cents + other.Cents, a.Units + other.Units, a.Footfall + other.Footfall}
 }
 
-func (a amount) subtract(other amount) amount {
-	return amount{a.cents - other.cents, a.units - other.units, a.footfall - other.footfall}
+func (a Amount) Subtract(other Amount) Amount {
+	return Amount{a.Cents - other.Cents, a.Units - other.Units, a.Footfall - other.Footfall}
 }
 
-// splitUnits returns the signed fields of a.units.
-func (a amount) splitUnits() (permanentCount, voidableCount, checksum int64) {
+// SplitUnits returns the signed fields of a.units.
+func (a Amount) SplitUnits() (permanentCount, voidableCount, checksum int64) {
 	splitField := func(value, unit int64) (field, rest int64) {
 		rounded := (value + unit/2) &^ (unit - 1)
 		return rounded / unit, value - rounded
 	}
-	permanentCount, rest := splitField(a.units, permanentUnit)
+	permanentCount, rest := splitField(a.Units, permanentUnit)
 	voidableCount, checksum = splitField(rest, voidableUnit)
 	return permanentCount, voidableCount, checksum
 }
 
 // listFields returns the fields that are negative in no line.
-func (a amount) listFields() [4]int64 {
-	permanentCount, voidableCount, checksum := a.splitUnits()
-	return [...]int64{permanentCount, voidableCount, checksum, a.footfall}
+func (a Amount) listFields() [4]int64 {
+	permanentCount, voidableCount, checksum := a.SplitUnits()
+	return [...]int64{permanentCount, voidableCount, checksum, a.Footfall}
 }
 
 // exceeds reports whether a cannot be a sum of distinct lines of total.
-func (a amount) exceeds(total amount) bool {
-	excess := a.subtract(total).listFields()
+func (a Amount) exceeds(total Amount) bool {
+	excess := a.Subtract(total).listFields()
 	return slices.Max(excess[:]) > 0
 }
 
@@ -65,12 +65,12 @@ const maxSubsetTermCount = 10
 
 // mayBeSubsetSum reports whether a is the sum of some of terms. With over maxSubsetTermCount terms, it only compares
 // each field of the units with the lowest and the highest such sum.
-func (a amount) mayBeSubsetSum(terms []amount) bool {
-	if a == (amount{}) || len(terms) == 0 {
-		return a == amount{}
+func (a Amount) mayBeSubsetSum(terms []Amount) bool {
+	if a == (Amount{}) || len(terms) == 0 {
+		return a == Amount{}
 	}
 	if len(terms) <= maxSubsetTermCount {
-		return a.subtract(terms[0]).mayBeSubsetSum(terms[1:]) || a.mayBeSubsetSum(terms[1:])
+		return a.Subtract(terms[0]).mayBeSubsetSum(terms[1:]) || a.mayBeSubsetSum(terms[1:])
 	}
 	for index, field := range a.listFields() {
 		var lowest, highest int64
@@ -84,8 +84,8 @@ func (a amount) mayBeSubsetSum(terms []amount) bool {
 	return true
 }
 
-func (a amount) String() string {
-	permanentCount, voidableCount, checksum := a.splitUnits()
+func (a Amount) String() string {
+	permanentCount, voidableCount, checksum := a.SplitUnits()
 	return fmt.Sprintf("{cents %d, units %d/%d/%d, footfall %d}",
-		a.cents, permanentCount, voidableCount, checksum, a.footfall)
+		a.Cents, permanentCount, voidableCount, checksum, a.Footfall)
 }
