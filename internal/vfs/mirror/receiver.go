@@ -21,7 +21,8 @@ type Receiver struct {
 	// prefix is stagedPrefix until the copy is installed, and then empty.
 	prefix string
 	// err is the first failure. The directory may then lack part of a batch, so no later one applies.
-	err error
+	err      error
+	isClosed bool
 }
 
 // NewReceiver returns the receiver of the stream with streamID. The directory's earlier receiver must be closed.
@@ -81,10 +82,15 @@ func (r *Receiver) applyOperation(o operation) error {
 }
 
 // Close waits for the batch in progress, and refuses all later ones. After it has returned nil, the directory can be
-// opened.
+// opened, and another call changes nothing, since the staged files may then be a later receiver's.
 func (r *Receiver) Close() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.isClosed {
+		return nil
+	}
 	r.err = ErrClosed
-	return Recover(r.directory)
+	err := Recover(r.directory)
+	r.isClosed = err == nil
+	return err
 }
