@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 const (
@@ -254,4 +256,41 @@ func TestCorrectedTotalsRecordMoreLateReceiptsThanAGatewayKeeps(t *testing.T) {
 		s.writeText("z.csv", fmt.Sprintf("%s2026-01-13,%d.00,0,%[2]d\n", storeTotalsHeader, 5+lateCount))
 		s.requireDay(5+lateCount, "", "")
 	})
+}
+
+// The return equals that of another store's receipt, and the totals of both days agree.
+func TestReturnUnderARenamedLaneCountsOnItsOwnDayWithoutAFlag(t *testing.T) {
+	const saleCount = 20
+	for originalLane, refundDay := range map[string]cell.Day{"1": firstDay, "11": firstDay + 1} {
+		runStore(t, func(s *store) {
+			s.stop()
+			s.writeText(".mapping", strings.NewReplacer("none", "loyalty", "}", ", loyalty: Card}").Replace(linkedMappingText))
+			s.startRelay()
+			for dayOffset := range 2 {
+				rows := "Card," + linkedHeader
+				for number := range saleCount {
+					rows += fmt.Sprintf("c%d,1,%[1]d,%s 15:00:07,milk,1,1.00,sale,,,\n", number+1, firstDay+cell.Day(dayOffset))
+				}
+				if dayOffset == 1 {
+					rows += "c1,11,99,2026-01-14 15:30:07,milk,1,1.00,return,1," + originalLane + ",2026-01-13\n"
+				}
+				s.advanceTo(dayOffset, 16)
+				s.writeText(fmt.Sprint(dayOffset, ".csv"), rows)
+			}
+			s.advanceTo(2, 1)
+			s.writeText("z.csv",
+				"date,sales,refunds,footfall,transaction_count\n2026-01-13,20.00,0,20,20\n2026-01-14,20.00,1.00,20,21\n")
+			s.advanceTo(2, 23)
+			s.requireDay(saleCount, "", "")
+			released, err := s.gateway.ReadCells(refundDay, refundDay, false)
+			s.requireSuccess(err)
+			var refundCents int64
+			for _, c := range released.Cells {
+				refundCents += c.RefundCents
+			}
+			if refundCents != 100 {
+				t.Errorf("with the original lane %s, %s has %d refund cents, expected 100", originalLane, refundDay, refundCents)
+			}
+		})
+	}
 }
