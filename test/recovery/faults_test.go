@@ -151,7 +151,7 @@ func (r *runner) recordAdoption() {
 }
 
 func (r *runner) damageFile(files map[string][]byte, prefix string, random *rand.Rand) (isDamaged bool) {
-	description := DamageRandomFile(files, prefix, random)
+	description := damageRandomFile(files, prefix, random)
 	r.writeTrace("    %s", description)
 	return description != ""
 }

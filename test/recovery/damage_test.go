@@ -1,4 +1,4 @@
-package storetest
+package recovery
 
 import (
 	"bytes"
@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	. "github.com/storesum/storesum/test/store/storetest"
 )
 
-// DamageRandomFile removes, truncates or corrupts one of the files whose names have prefix. It returns "" if there is
+// damageRandomFile removes, truncates or corrupts one of the files whose names have prefix. It returns "" if there is
 // none.
-func DamageRandomFile(files map[string][]byte, prefix string, random *rand.Rand) (description string) {
+func damageRandomFile(files map[string][]byte, prefix string, random *rand.Rand) (description string) {
 	countUsedBytes := func(name string) int { return len(bytes.TrimRight(files[name], "\x00")) }
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
 		return !strings.HasPrefix(name, prefix) || countUsedBytes(name) == 0
