@@ -74,6 +74,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Column codec and scan kernels](decisions/column-codec.md)
 - [One file system layer](decisions/one-file-system.md)
 - [The gateway's mirror, and who may confirm](decisions/gateway-mirror.md)
+- [One randomized model of a store](decisions/store-model.md)
 - [One budget for all overlays](decisions/overlay-budget.md)
 - [Shares of the page cache, and readahead](decisions/page-cache-shares.md)
 - [Ready means full speed](decisions/readiness-at-full-speed.md)

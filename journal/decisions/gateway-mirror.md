@@ -48,6 +48,11 @@ Ten planted bugs are each caught. My first search kept whole states, and took ov
 Not covered: liveness beyond one reachable takeover, an empty disk, a restore of the aggregators, and a snapshot of a running machine's memory. The last can tie with its standby and overwrite one commit.
 One case is known to cost an adoption: an exclusion on a minority of replicas can surface after its writer's directory was overwritten, if no later push has superseded it.
 
+## Second reading
+
+A second `Receiver.Close` ran `Recover` again, which deleted the staged files of the next receiver. Its installation then emptied the standby's directory, and reported success. `Close` is now idempotent.
+Two cases are left. A damaged manifest fails every `Recover`, and so every new copy, until it is deleted. A rename that fails but has taken effect leaves open handles under their old names. `pairing` had no finding.
+
 ## To connect it
 
 - The transport authenticates and encrypts each batch under the pair's key, and carries the offer, its acceptance and a new stream id. With a timeout under 1 s, `Flush` fails within 2 s.

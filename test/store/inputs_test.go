@@ -1,0 +1,189 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/gateway"
+	"github.com/storesum/storesum/internal/gateway/pos"
+	. "github.com/storesum/storesum/test/store/storetest"
+)
+
+// runInput reports whether s is an input, and has been given.
+func (r *runner) runInput(s step) bool {
+	isComplete := len(s.Transactions) == extraSaleCounts[s.Action]
+	if s.Action != inputSales && (!isComplete || s.Day >= GetDay(r.now)) {
+		return false
+	}
+	switch s.Action {
+	case inputSales:
+		r.addTransactions(s.Transactions)
+	case inputImport, inputCutImport:
+		return r.importSales(s)
+	case inputRefusedImport:
+		r.addUnsentSale(s.Transactions[0])
+		RequireValue(r.gateway.ReportRejections([]gateway.RejectedReceipt{{ID: s.Transactions[0].Key, Day: ToDate(s.Day)}}))
+	case inputUnsentSale:
+		r.addUnsentSale(s.Transactions[0])
+		r.sendTotals(s.Day)
+	case inputTotals:
+		r.sendTotals(s.Day)
+	case inputClearing:
+		r.excuseDays(s.Day, s.Day)
+		RequireValue(r.gateway.ClearGaps(ToDate(s.Day), ToDate(s.Day)))
+	case inputSettle:
+		r.settleStore()
+	case inputLaneEdit:
+		return r.toggleLastLane()
+	case inputRotation, inputRepeatedExport:
+		r.lanes[lastLaneIndex].exportJournal(s.Action == inputRotation)
+		return r.HasWatcher
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *runner) addTransactions(transactions []*Transaction) {
+	for _, t := range transactions {
+		r.journal, r.byID[t.GetID()] = append(r.journal, t), append(r.byID[t.GetID()], t)
+		if t.IsMalformed {
+			r.uncorrected = append(r.uncorrected, t)
+			r.counters["wrong_lines"]++
+		}
+		if t.IsMalformed && t.Type != pos.Sale && r.HasWatcher && getLaneIndex(t) == lastLaneIndex {
+			r.excuseDays(GetDay(t.Time), GetDay(t.Time)) // Only the operator's resolution ends the gap of a watched refund.
+		}
+		if t.ReusedID != "" {
+			r.counters["conflicts"]++
+		}
+		if getLaneIndex(t) == tillIndex && !t.IsMalformed && t.Type == pos.Sale {
+			r.lastSaleTime = r.now
+		}
+		r.isOrdinary = r.isOrdinary && !t.IsMalformed && t.ReusedID == ""
+	}
+	r.counters["transactions"] += len(transactions)
+	r.saveTransactions(transactions, true)
+}
+
+func (r *runner) saveTransactions(transactions []*Transaction, isFirstUpload bool) {
+	var lines [laneCount][][]byte
+	for _, t := range transactions {
+		index := getLaneIndex(t) % len(r.catalog.Stores[0].Lanes)
+		lines[index] = append(lines[index], encodeLine(t, isFirstUpload && t.IsMalformed))
+	}
+	for index, l := range r.lanes {
+		l.saveLines(lines[index])
+	}
+}
+
+func (r *runner) sendCorrections() {
+	r.saveTransactions(r.uncorrected, false)
+	r.uncorrected = nil
+}
+
+// resubmitConflicts records each conflict as another transaction, unless a successor would not know of that yet.
+func (r *runner) resubmitConflicts() {
+	if r.counters["conflicts"] == 0 {
+		return
+	}
+	options := gateway.ResubmitOptions{IsHistory: true, IDSuffix: "-b"}
+	for _, entry := range RequireValue(r.gateway.ListRejected()) {
+		if entry.Code == gateway.CodeConflict {
+			options.Sequences = append(options.Sequences, entry.Sequence)
+		}
+	}
+	if len(options.Sequences) > 0 {
+		r.repeatUntilCopied(func() (gateway.IngestReport, error) { return r.gateway.Resubmit(options) })
+	}
+}
+
+// repeatUntilCopied sends request again after the lanes' next batches, as the server does.
+func (r *runner) repeatUntilCopied(request func() (gateway.IngestReport, error)) gateway.IngestReport {
+	report, err := request()
+	if errors.Is(err, gateway.ErrMarkNotCopied) {
+		r.deliverLanes(rand.New(rand.NewPCG(0, 0)))
+		report, err = request()
+	}
+	if !errors.Is(err, gateway.ErrMarkNotCopied) {
+		RequireNoError(err)
+	}
+	r.writeTrace("    the operator's request gives %+v, %v", report, err)
+	r.counters["operator_lines"] += report.Accepted
+	return report
+}
+
+func (r *runner) addUnsentSale(sale *Transaction) {
+	r.journal = append(r.journal, sale)
+	r.excuseDays(GetDay(sale.Time), GetDay(sale.Time))
+}
+
+// importSales imports the first sale as the importer does. A cut file lacks the second, and has no totals.
+func (r *runner) importSales(s step) (isImported bool) {
+	RequireValue(r.gateway.MarkUnverified(gateway.ImportMark{Dates: []cell.Day{ToDate(s.Day)}}))
+	sale := s.Transactions[0]
+	lines := RequireValue(pos.ParseBatch(encodeLine(sale, false)))
+	r.isOrdinary = false
+	if r.repeatUntilCopied(func() (gateway.IngestReport, error) { return r.gateway.Ingest(lines, true) }).Accepted == 0 {
+		return false
+	}
+	r.journal, r.received[sale] = append(r.journal, sale), true
+	r.importedDays |= NewDaySet(s.Day, s.Day)
+	if s.Action == inputCutImport {
+		r.addUnsentSale(s.Transactions[1])
+	} else {
+		r.sendTotals(s.Day)
+	}
+	return true
+}
+
+// sendTotals closes day with the tills' own totals.
+func (r *runner) sendTotals(day int) {
+	expected := ComputeOracle(r.journal)[day]
+	totals := gateway.ControlTotals{
+		SalesCents: &expected.Sales.Cents, RefundCents: &expected.RefundsPaid.Cents, Footfall: &expected.Sales.Footfall,
+		TransactionCount: &expected.TransactionCount,
+	}
+	result := RequireValue(r.gateway.CloseDay(ToDate(day), totals, gateway.CloseOptions{IsCallerLocal: true}))
+	if result.HasMismatch {
+		r.writeTrace("    the totals of day %d differ by %v", day, result.Differences)
+	}
+}
+
+func (r *runner) sendDailyTotals() {
+	if !r.HasDailyTotals || r.isUnsynced || r.firstUnclosedDay == GetDay(r.now) {
+		return
+	}
+	for ; r.firstUnclosedDay < GetDay(r.now); r.firstUnclosedDay++ {
+		r.sendTotals(r.firstUnclosedDay)
+	}
+	r.syncCentral(-1)
+}
+
+func (r *runner) settleStore() {
+	RequireValue(r.gateway.Settle())
+	r.isPrivacyExempt = true
+}
+
+// toggleLastLane deletes the last lane from the chain file, or adds it again. A catalog needs the WAN.
+func (r *runner) toggleLastLane() (isEdited bool) {
+	if r.now < r.reconnectTime {
+		return false
+	}
+	r.catalog = r.catalog.Clone()
+	store := &r.catalog.Stores[0]
+	lanes := slices.Clone(store.Lanes[:lastLaneIndex])
+	if len(store.Lanes) < laneCount {
+		lanes = append(lanes, chain.Lane{ID: r.lanes[lastLaneIndex].id})
+	} else {
+		r.hasDeletedLane = true
+		r.excuseUndelivered()
+	}
+	store.EditLanes(lanes, r.catalog.Revision)
+	r.catalog.Revision++
+	RequireNoError(r.gateway.SetCatalog(r.catalog))
+	return true
+}
