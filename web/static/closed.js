@@ -15,14 +15,15 @@ const NO_BOUNDS_NOTE = ' One of these days is open, missing or unverified in som
  */
 function useTotalThrough({ results: { totals }, scope }, { fields, to, isNeeded }) {
   const columns = fields.flatMap((field) => ['', '_low', '_high'].map((bound) => getColumnName(field, bound)));
+  const path = isNeeded && to >= scope.from ? 'v1/query' : '';
   /** @type {ReturnType<typeof useResource<{ total: Row }>>} */
-  const { data } = useResource(
-    isNeeded && to >= scope.from ? 'v1/query' : '',
+  const { data, error } = useResource(
+    path,
     JSON.stringify({ ...totals.query, to, columns, also_compare_days: undefined }),
     scope.options.live === 'on' ? SLOW_REFRESH_INTERVAL_MS : 0,
   );
   const isUnbounded = Boolean(data && lacksBounds(readFigure(data.total, fields[0])));
-  return { to, total: data?.total, isUnbounded };
+  return { to, total: data?.total, isUnbounded, isLoading: Boolean(path) && !data && !error };
 }
 
 /** @param {PanelProps} props */
@@ -38,6 +39,8 @@ export function ClosedDays(props) {
   const earlier = useTotalThrough(props, { fields, to: addDays(today, -2), isNeeded: latest.isUnbounded });
   const hasNoBounds = latest.isUnbounded && (earlier.isUnbounded || earlier.to < scope.from);
   const { to, total } = latest.isUnbounded && !hasNoBounds ? earlier : latest;
+  // The placeholder has the line's height, so that the panels do not move under the pointer when it arrives.
+  if (latest.isLoading || earlier.isLoading) return html`<p class="closed-days-placeholder" aria-busy="true" />`;
   if (!total || (hasNoBounds && !total.sales_cents)) return null;
   const [sales, change] = fields.map((field) => html`<${FieldText} row=${total} field=${field} showsBounds />`);
   const changeText = change && [', like for like ', change];
