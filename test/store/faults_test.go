@@ -49,6 +49,7 @@ func (r *runner) injectFault(s step, random *rand.Rand) bool {
 		l.restart(l.disk.CopyAfterPowerLoss(nil))
 	case faultEmptyLaneDisk:
 		r.hasLostOutbox = true
+		clear(r.sentRefunds)
 		r.excuseUndelivered()
 		l.restart(nil)
 	case faultTillClock:
@@ -59,6 +60,8 @@ func (r *runner) injectFault(s step, random *rand.Rand) bool {
 		return r.failDisks(s.Action, random)
 	case faultEmptyCentral, faultOldCentral:
 		return r.failCentral(s.Action, random)
+	case faultBothTiers:
+		return r.failBothTiers(random)
 	default:
 		return false
 	}
@@ -112,10 +115,7 @@ func (r *runner) failDisks(fault action, random *rand.Rand) (isInjected bool) {
 		files, r.received = backup.files, maps.Clone(backup.received)
 	}
 	r.noteDiskLoss(GetDay(r.now))
-	r.firstUnclosedDay = 0
-	if r.HasWatcher && !r.HasDailyTotals { // The totals must precede the deletion of the day's raw data.
-		r.excuseDays(0, GetDay(r.now))
-	}
+	clear(r.sentRefunds)
 	r.startGateway(files, nil, r.catalog, r.now)
 	return true
 }
@@ -151,5 +151,20 @@ func (r *runner) failCentral(fault action, random *rand.Rand) (isInjected bool) 
 		r.central.State, r.central.PromisedEpoch = backup.State, backup.PromisedEpoch+crdt.RestoreMargin
 	}
 	r.protocol.Reset()
+	return true
+}
+
+// failBothTiers discards the snapshots, which may be of the lost branch. The difference from a lost version is a
+// documented disclosure.
+func (r *runner) failBothTiers(random *rand.Rand) (isInjected bool) {
+	if len(r.journal) == 0 || !r.failCentral(PickOne(random, faultEmptyCentral, faultOldCentral), random) {
+		return false
+	}
+	if !r.failDisks(PickOne(random, faultEmptyDisks, faultOldDisks, faultLogDamage), random) {
+		r.failDisks(faultEmptyDisks, random)
+	}
+	r.snapshots, r.isPrivacyExempt, r.observer = nil, true, PushObserver{}
+	r.written = maps.Clone(r.received)
+	r.excuseDays(0, GetDay(r.now))
 	return true
 }

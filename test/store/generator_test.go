@@ -25,10 +25,14 @@ var (
 	}
 	otherActions = []action{
 		inputImport, inputCutImport, inputRefusedImport, inputUnsentSale, inputClearing, inputLaneEdit, faultLanePowerLoss,
-		faultEmptyLaneDisk, faultTillClock, faultEmptyDisks, faultOldDisks, faultLogDamage,
+		faultEmptyLaneDisk, faultTillClock, faultEmptyDisks, faultOldDisks, faultLogDamage, faultBothTiers,
+		inputLostReceipt, inputNoCorrection, inputImportedReturn,
 	}
-	// extraSaleCounts has the number of sales that an operator's input brings.
-	extraSaleCounts = map[action]int{inputImport: 1, inputCutImport: 2, inputRefusedImport: 1, inputUnsentSale: 1}
+	// extraSaleCounts has the number of transactions that an operator's input brings.
+	extraSaleCounts = map[action]int{
+		inputImport: 1, inputCutImport: 2, inputRefusedImport: 1, inputUnsentSale: 1, inputLostReceipt: 1,
+		inputImportedReturn: 2,
+	}
 )
 
 // pickActions returns a random subset, since a rare combination is more likely in a history that has little else.
@@ -38,7 +42,11 @@ func pickActions(tills *Tills, isOrdinary bool) []action {
 		actions = append(actions, otherActions...)
 	}
 	actions = slices.DeleteFunc(actions, func(action) bool { return !tills.DrawEvent(share) })
-	if slices.Contains(actions, faultOldDisks) || slices.Contains(actions, faultOldCentral) {
+	if slices.Contains(actions, inputLaneEdit) { // See TestLossOfBothTiersFlagsTheDaysOfADeletedLane.
+		actions = slices.DeleteFunc(actions, func(a action) bool { return a == faultBothTiers })
+	}
+	if slices.Contains(actions, faultOldDisks) || slices.Contains(actions, faultOldCentral) ||
+		slices.Contains(actions, faultBothTiers) {
 		actions = append(actions, actionSnapshot)
 	}
 	return append(actions, PickOne(tills.Random, faultPowerLoss, faultKill))
@@ -67,17 +75,31 @@ func generateHistory(seed uint64) history {
 		}
 		h.Steps = append(h.Steps, sales)
 		for tills.DrawEvent(actionRate) {
-			added := step{Time: now, Action: PickOne(random, actions...), Seed: random.Uint32()}
-			added.Day = max(GetDay(now)-1-random.IntN(PickOne(random, 2, 3*WindowDays)), 0)
-			for range extraSaleCounts[added.Action] {
-				saleTime := time.Duration(added.Day)*OneDay + tills.PickDuration(maxStepInterval)
-				added.Transactions = append(added.Transactions, &Transaction{
-					Key: fmt.Sprint("extra-", random.Uint32()), Type: pos.Sale, Time: saleTime,
-					Lines: []pos.Item{{Category: Categories[0], Units: 1, AmountCents: 1 + random.Int64N(1_000_000)}},
-				})
-			}
-			h.Steps = append(h.Steps, added)
+			h.Steps = append(h.Steps, generateStep(tills, PickOne(random, actions...), now))
 		}
 	}
 	return h
+}
+
+// generateStep gives each extra sale a random amount, so that no other makes totals that count it agree.
+func generateStep(tills *Tills, kind action, now time.Duration) step {
+	random := tills.Random
+	added := step{Time: now, Action: kind, Seed: random.Uint32()}
+	added.Day = max(GetDay(now)-1-random.IntN(PickOne(random, 2, 3*WindowDays)), 0)
+	for range extraSaleCounts[kind] {
+		added.Transactions = append(added.Transactions, &Transaction{
+			Key: fmt.Sprint("extra-", random.Uint32()), Type: pos.Sale,
+			Time:  time.Duration(added.Day)*OneDay + tills.PickDuration(maxStepInterval),
+			Lines: []pos.Item{{Category: Categories[0], Units: 1, AmountCents: 1 + random.Int64N(1_000_000)}},
+		})
+	}
+	switch kind {
+	case inputLostReceipt:
+		added.Transactions[0].Time = now
+	case inputImportedReturn:
+		sale, refund := added.Transactions[0], added.Transactions[1]
+		refund.Type, refund.OriginalKey, refund.OriginalID, refund.Lines = pos.Return, sale.Key, sale.Key, sale.Lines
+		sale.Time = max(refund.Time-tills.PickDuration(Window-OneDay), 0)
+	}
+	return added
 }

@@ -14,11 +14,15 @@ type action string
 
 const (
 	// inputSales is sales, returns, exchanges and voids, some malformed or with a reused id.
-	inputSales          action = "sales"
-	inputImport         action = "import"
-	inputCutImport      action = "cut_import"
-	inputRefusedImport  action = "refused_import"
-	inputUnsentSale     action = "unsent_sale"
+	inputSales         action = "sales"
+	inputImport        action = "import"
+	inputCutImport     action = "cut_import"
+	inputRefusedImport action = "refused_import"
+	inputUnsentSale    action = "unsent_sale"
+	// inputLostReceipt never reaches the watched file, and inputNoCorrection drops the wrong lines so far.
+	inputLostReceipt    action = "lost_receipt"
+	inputNoCorrection   action = "no_correction"
+	inputImportedReturn action = "imported_return"
 	inputTotals         action = "totals"
 	inputClearing       action = "clearing"
 	inputSettle         action = "settle"
@@ -45,6 +49,8 @@ const (
 	faultLogDamage    action = "log_damage"
 	faultEmptyCentral action = "empty_central"
 	faultOldCentral   action = "old_central"
+	// faultBothTiers is a central loss and a disk loss before the next sync.
+	faultBothTiers action = "both_tiers"
 )
 
 // step is one event. Any subsequence of a history's steps, or of a step's transactions, is a valid history too.

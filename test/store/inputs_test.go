@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
@@ -21,8 +20,20 @@ func (r *runner) runInput(s step) bool {
 	switch s.Action {
 	case inputSales:
 		r.addTransactions(s.Transactions)
-	case inputImport, inputCutImport:
-		return r.importSales(s)
+	case inputImport, inputImportedReturn:
+		return r.importTransactions(s.Transactions, nil)
+	case inputCutImport:
+		return r.importTransactions(s.Transactions[:1], s.Transactions[1])
+	case inputLostReceipt:
+		if !r.HasWatcher || r.hasDeletedLane {
+			return false
+		}
+		r.addUnsentSale(s.Transactions[0])
+	case inputNoCorrection:
+		for _, t := range r.uncorrected {
+			r.excuseDays(GetDay(t.Time), GetDay(t.Time))
+		}
+		r.uncorrected = nil
 	case inputRefusedImport:
 		r.addUnsentSale(s.Transactions[0])
 		RequireValue(r.gateway.ReportRejections([]gateway.RejectedReceipt{{ID: s.Transactions[0].Key, Day: ToDate(s.Day)}}))
@@ -121,21 +132,36 @@ func (r *runner) addUnsentSale(sale *Transaction) {
 	r.excuseDays(GetDay(sale.Time), GetDay(sale.Time))
 }
 
-// importSales imports the first sale as the importer does. A cut file lacks the second, and has no totals.
-func (r *runner) importSales(s step) (isImported bool) {
-	RequireValue(r.gateway.MarkUnverified(gateway.ImportMark{Dates: []cell.Day{ToDate(s.Day)}}))
-	sale := s.Transactions[0]
-	lines := RequireValue(pos.ParseBatch(encodeLine(sale, false)))
+// importTransactions sends a file as the importer does. One that lacks cutSale has no totals.
+func (r *runner) importTransactions(transactions []*Transaction, cutSale *Transaction) (isImported bool) {
+	var mark gateway.ImportMark
+	var body []byte
+	var days DaySet
+	for _, t := range transactions {
+		mark.Dates, days = append(mark.Dates, ToDate(GetDay(t.Time))), days|NewDaySet(GetDay(t.Time), GetDay(t.Time))
+		if t.Type != pos.Sale {
+			mark.RefundTimes = append(mark.RefundTimes, StartTime.Add(t.Time).Unix())
+		}
+		body = append(append(body, encodeLine(t, false)...), '\n')
+	}
+	RequireValue(r.gateway.MarkUnverified(mark))
 	r.isOrdinary = false
-	if r.repeatUntilCopied(func() (gateway.IngestReport, error) { return r.gateway.Ingest(lines, true) }).Accepted == 0 {
+	sendFile := func() (gateway.IngestReport, error) {
+		return r.gateway.Ingest(RequireValue(pos.ParseBatch(body)), true)
+	}
+	if r.repeatUntilCopied(sendFile).Accepted == 0 {
 		return false
 	}
-	r.journal, r.received[sale] = append(r.journal, sale), true
-	r.importedDays |= NewDaySet(s.Day, s.Day)
-	if s.Action == inputCutImport {
-		r.addUnsentSale(s.Transactions[1])
-	} else {
-		r.sendTotals(s.Day)
+	for _, t := range transactions {
+		r.journal, r.received[t] = append(r.journal, t), true
+	}
+	r.importedDays |= days
+	if cutSale != nil {
+		r.addUnsentSale(cutSale)
+		return true
+	}
+	for _, day := range days.ListDays() {
+		r.sendTotals(day)
 	}
 	return true
 }
@@ -143,6 +169,7 @@ func (r *runner) importSales(s step) (isImported bool) {
 // sendTotals closes day with the tills' own totals.
 func (r *runner) sendTotals(day int) {
 	expected := ComputeOracle(r.journal)[day]
+	r.sentRefunds[day] = expected.RefundsPaid
 	totals := gateway.ControlTotals{
 		SalesCents: &expected.Sales.Cents, RefundCents: &expected.RefundsPaid.Cents, Footfall: &expected.Sales.Footfall,
 		TransactionCount: &expected.TransactionCount,
@@ -153,12 +180,19 @@ func (r *runner) sendTotals(day int) {
 	}
 }
 
+// sendDailyTotals also follows each loss that the lanes cannot disprove, since totals end its flags only within one
+// correction window. It repeats the totals of a day whose return a later void has reversed.
 func (r *runner) sendDailyTotals() {
-	if !r.HasDailyTotals || r.isUnsynced || r.firstUnclosedDay == GetDay(r.now) {
+	needsTotals := r.hasLostOutbox || r.hasLostDisks && (r.HasWatcher || r.counters["conflicts"] > 0)
+	if r.isUnsynced || !r.HasDailyTotals && !needsTotals && len(r.sentRefunds) == 0 {
 		return
 	}
-	for ; r.firstUnclosedDay < GetDay(r.now); r.firstUnclosedDay++ {
-		r.sendTotals(r.firstUnclosedDay)
+	expected := ComputeOracle(r.journal)
+	for day := range GetDay(r.now) {
+		sent, isSent := r.sentRefunds[day]
+		if isSent && sent != expected[day].RefundsPaid || !isSent && (r.HasDailyTotals || needsTotals) {
+			r.sendTotals(day)
+		}
 	}
 	r.syncCentral(-1)
 }

@@ -45,14 +45,15 @@ type runner struct {
 	nextFault *step
 	// uncorrected has the wrong lines that the tills have not sent again.
 	uncorrected []*Transaction
-	// firstUnclosedDay is the next day of sendDailyTotals.
-	firstUnclosedDay int
-	byID             map[string][]*Transaction
+	// sentRefunds has the refunds in the last totals of each day, since the last loss.
+	sentRefunds map[int]Amount
+	byID        map[string][]*Transaction
 }
 
 // runHistory returns the runner after h, and the first violation or unexpected error.
 func runHistory(t *testing.T, h history, options runOptions) (r *runner, err error) {
 	r = &runner{history: h, runOptions: options, catalog: GetCatalog().Clone(), byID: map[string][]*Transaction{}}
+	r.sentRefunds = map[int]Amount{}
 	r.checker = checker{
 		latest: ReadVersion(crdt.State{}), observer: PushObserver{}, counters: map[string]int{}, isOrdinary: true,
 		received: transactionSet{}, written: transactionSet{},

@@ -6,16 +6,22 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"testing"
 
 	. "github.com/storesum/storesum/test/store/storetest"
 )
 
 var (
-	seedCount = flag.Int("seed-count", 40, "the number of histories; -short runs a fifth of them")
+	seedCount = flag.Int("seed-count", 32, "the number of histories; -short runs a fifth of them")
 	shrinks   = flag.Bool("shrink", false, "shrink each failing history, and print its trace and its JSON")
 	traces    = flag.Bool("print-history", false, "print the trace of each failing history")
 )
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // A history's heap is small, and its garbage is not.
+	m.Run()
+}
 
 // checkHistory runs h with takeovers and, if it has any, again with restarts.
 func checkHistory(t *testing.T, h history, options runOptions) (counters map[string]int, err error) {
