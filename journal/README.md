@@ -96,6 +96,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Leaving a paused replica fast, and a busy one never](decisions/ingest-overload.md)
 - [Pacing ingest while pages wait](decisions/ingest-pacing.md)
 - [Shares of the cores in place of deadlines](decisions/core-shares.md)
+- [The pages' tail in a storm: shares, processors and collections](decisions/storm-tail.md)
 - [Keeping cores free for reads in a storm](decisions/ingest-slots.md)
 - [Mass reconnect](decisions/mass-reconnect.md)
 - [One protocol version, and only the previous release beside this one](decisions/protocol-version.md)

@@ -33,7 +33,9 @@ func TestProcessorsAreAddedOnlyWhileOverloadIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reports, counts := make(chan struct{}, 1), make(chan int, 10)
 		defer close(reports)
-		go followOverload(reports, 8, func(count int) { counts <- count })
+		go followOverload(reports, func(isOverloaded bool) {
+			counts <- processorState{usualCount: 8, isOverloaded: isOverloaded}.computeProcessorCount(4)
+		})
 		for range 3 {
 			reports <- struct{}{}
 			time.Sleep(overloadDuration * 3 / 4)
@@ -45,4 +47,13 @@ func TestProcessorsAreAddedOnlyWhileOverloadIsReported(t *testing.T) {
 			t.Errorf("%d processors after the overload, expected 8", count)
 		}
 	})
+}
+
+func TestSpareProcessorsAreSuspendedExceptInOverload(t *testing.T) {
+	for isOverloaded, expected := range map[bool]int{false: 4, true: 16} {
+		state := processorState{usualCount: 8, isOverloaded: isOverloaded, suspensionCount: 1}
+		if actual := state.computeProcessorCount(4); actual != expected {
+			t.Errorf("%+v has %d processors on 4 cores, expected %d", state, actual, expected)
+		}
+	}
 }

@@ -5,21 +5,21 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/share"
-	"github.com/storesum/storesum/internal/cores"
 )
 
 const (
 	// joinLead is how much earlier than a join a gateway's step must have arrived to go before it.
 	joinLead = 200 * time.Millisecond
-	// After a wait of maxIngestWait for a permit on a node with queued requests, the holder shares its core with many
-	// threads, and gateways would time out without more processors.
-	maxIngestWait = 100 * time.Millisecond
 	// sharePollInterval is how often a new handshake asks for its share again.
 	sharePollInterval = time.Millisecond
 )
 
 func (b *Budget) getDemand() share.Demand {
-	return share.Demand{PageDelay: b.GetBacklog(), HasLiveBurst: b.hasLiveBurst.Load()}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return share.Demand{
+		PageDelay: b.estimateBacklog(), HasPages: b.interactiveCount > 0, HasLiveBurst: b.hasLiveBurst.Load(),
+	}
 }
 
 // CanStartIngest reports whether a push or a handshake of class may start. Work that has started is never delayed for
@@ -102,11 +102,8 @@ func (b *Budget) RunJoin(join func()) {
 func (b *Budget) acquireIngestPermit(class share.Class, lead time.Duration) (release func()) {
 	arrival := time.Now()
 	_ = b.ingestPermits.acquirePermit(context.Background(), arrival.Add(-lead)) // It fails only if its context ends.
-	start, demand := time.Now(), b.getDemand()
-	b.ingestPermits.setCapacity(b.ledger.CountPermits(demand))
-	if start.Sub(arrival) > maxIngestWait && demand.PageDelay > 0 {
-		cores.ReportOverload()
-	}
+	start := time.Now()
+	b.ingestPermits.setCapacity(b.ledger.CountPermits(b.getDemand()))
 	endPermit := func() {
 		b.ingestPermits.releasePermit()
 		b.chargeIngest(class, time.Since(start))

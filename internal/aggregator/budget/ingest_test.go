@@ -93,8 +93,8 @@ func TestIngestKeepsItsMinimumShareWhilePagesAreDelayed(t *testing.T) {
 			endDelay := delayPages(t, b)
 			busyCores := measureCores()
 			endDelay()
-			if idleCores := measureCores(); busyCores < 0.49 || busyCores > 0.51 || idleCores != 1 {
-				t.Errorf("%s: ingest used %.2f cores beside pages and %.2f after them, expected 0.5 and 1",
+			if idleCores := measureCores(); busyCores < 0.29 || busyCores > 0.31 || idleCores != 1 {
+				t.Errorf("%s: ingest used %.2f cores beside pages and %.2f after them, expected 0.3 and 1",
 					name, busyCores, idleCores)
 			}
 		})

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/storesum/storesum/internal/cores"
 )
 
 // MemoryShares divides the memory that the process may use. The zero value has no page cache.
@@ -76,6 +78,8 @@ const minEarlyCollectionInterval = 2 * time.Second
 
 // CollectEarly runs the garbage collector if isNeeded is set, or the heap has used a third of its headroom. Calling it
 // while no store is releasing leaves the rest to the next storm, which then needs no collection.
+// The collector takes a quarter of the processors, which with the spare ones would be half of the cores.
+// See journal/decisions/storm-tail.md.
 func CollectEarly(isNeeded bool) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"},
@@ -88,18 +92,7 @@ func CollectEarly(isNeeded bool) {
 		debug.ReadGCStats(&statistics)
 		isNeeded = used >= live+third && time.Since(statistics.LastGC) > minEarlyCollectionInterval
 	}
-	if !isNeeded {
-		return
+	if isNeeded {
+		cores.RunWithoutSpareProcessors(runtime.GC)
 	}
-	// The runtime keeps only as much memory as was in use at the last collection. Without this garbage, a storm would
-	// take a page fault for every 4 kB that it allocates. More would start a collection by itself.
-	const chunkBytes = 128 << 10
-	for ; used < live+2*third; used += chunkBytes {
-		chunk := make([]byte, chunkBytes)
-		for offset := 0; offset < chunkBytes; offset += os.Getpagesize() {
-			chunk[offset] = 1
-		}
-		runtime.KeepAlive(chunk)
-	}
-	runtime.GC()
 }

@@ -129,7 +129,7 @@ func (q *pushQueue) computeWindowBytes(latency, stepDuration time.Duration) int 
 // getLiveWindowBytes widens the window for a long queue. On busy cores a round of replication takes far longer
 // than on idle ones, whatever its size, so the number of rounds must not grow with the number of stores.
 func getLiveWindowBytes(waitingBytes int) int {
-	const queueDivisor = 16
+	const queueDivisor = 64
 	return min(waitingBytes/queueDivisor, maxWindowBytes)
 }
 

@@ -19,24 +19,18 @@ const (
 	ClassCount
 )
 
-var rules = [ClassCount]struct {
-	// minShare is the fraction of the cores that the class gets however long the pages' queue is.
-	minShare float64
-	// maxPageDelay is the longest queue of pages beside which the class may exceed minShare.
-	maxPageDelay time.Duration
-	// holdFactor, times the excess of a queue over maxPageDelay, is how long that queue outranks the class. Most of a
-	// backlog's cost follows its admission, so a moment without queued pages does not show that the cores are idle.
-	holdFactor time.Duration
-}{
-	Live:    {minShare: 0.25, maxPageDelay: 15 * time.Millisecond},
-	Backlog: {minShare: 0.1, maxPageDelay: 5 * time.Millisecond, holdFactor: 4},
-}
+// minShares has the fraction of the cores that each class gets however long the pages' queue is.
+// See journal/decisions/storm-tail.md.
+var minShares = [ClassCount]float64{Live: 0.15, Backlog: 0.1}
 
 const (
 	// maxCreditDuration is for how long an unused share accumulates. It covers the waits for a disk and for peers.
 	maxCreditDuration = 50 * time.Millisecond
 	// maxDebtDuration is the longest that a class waits after its last charge, however many idle cores it has used.
 	maxDebtDuration = 250 * time.Millisecond
+	// holdFactor, times the delay of a queue of pages, is how long that queue outranks ingest. Most of a push's cost
+	// follows its admission, so a moment without queued pages does not show that the cores are idle.
+	holdFactor = 4
 	// maxHeldPageDelay bounds the hold after a pause of the process.
 	maxHeldPageDelay = 500 * time.Millisecond
 	// After a hold, Backlog's window grows from minWindowScale to its full size within windowRampDuration.
@@ -48,22 +42,20 @@ type Ledger struct {
 	CoreCount int
 	// coveredAt is, for each class, when its minimum share has covered all of its charges.
 	coveredAt [ClassCount]time.Duration
-	// heldUntil is, for each class, until when earlier queues of pages outrank it.
-	heldUntil [ClassCount]time.Duration
+	// heldUntil is until when earlier queues of pages outrank ingest.
+	heldUntil time.Duration
 }
 
 // RecordPageDelay records the Demand.PageDelay that a request has found at now.
 func (l *Ledger) RecordPageDelay(now, pageDelay time.Duration) {
-	for class, rule := range rules {
-		if excess := min(pageDelay, maxHeldPageDelay) - rule.maxPageDelay; excess > 0 {
-			l.heldUntil[class] = max(l.heldUntil[class], now+rule.holdFactor*excess)
-		}
+	if pageDelay > 0 {
+		l.heldUntil = max(l.heldUntil, now+holdFactor*min(pageDelay, maxHeldPageDelay))
 	}
 }
 
 // Charge records that work of class, which ended at now, has used cpuTime.
 func (l *Ledger) Charge(class Class, now, cpuTime time.Duration) {
-	duration := time.Duration(float64(cpuTime) / (rules[class].minShare * float64(l.CoreCount)))
+	duration := time.Duration(float64(cpuTime) / (minShares[class] * float64(l.CoreCount)))
 	l.coveredAt[class] = min(max(l.coveredAt[class], now-maxCreditDuration)+duration, now+maxDebtDuration)
 }
 
@@ -71,14 +63,15 @@ func (l *Ledger) Charge(class Class, now, cpuTime time.Duration) {
 type Demand struct {
 	// PageDelay is the estimated wait of an interactive request for a core.
 	PageDelay time.Duration
+	// HasPages means that an interactive request is in progress.
+	HasPages bool
 	// HasLiveBurst means that many live pushes are queued.
 	HasLiveBurst bool
 }
 
 // isOutranked reports whether work of a higher priority than class is queued at now, or has just been.
 func (l *Ledger) isOutranked(class Class, now time.Duration, demand Demand) bool {
-	return demand.PageDelay > rules[class].maxPageDelay || now < l.heldUntil[class] ||
-		class == Backlog && demand.HasLiveBurst
+	return demand.PageDelay > 0 || now < l.heldUntil || class == Backlog && demand.HasLiveBurst
 }
 
 // CanStart reports whether class may start more work at now.
@@ -89,14 +82,14 @@ func (l *Ledger) CanStart(class Class, now time.Duration, demand Demand) bool {
 // GetBacklogWindowScale returns the fraction of its window that Backlog may fill at now. A window is admitted before
 // its cost is charged or seen, so a full one from each replica would overload a node that has just recovered.
 func (l *Ledger) GetBacklogWindowScale(now time.Duration) float64 {
-	return max(minWindowScale, min(1, float64(now-l.heldUntil[Backlog])/float64(windowRampDuration)))
+	return max(minWindowScale, min(1, float64(now-l.heldUntil)/float64(windowRampDuration)))
 }
 
 // CountPermits returns on how many cores the work that has started may compute at once. The log, the publications and
 // the network take no permit, so it is never all of them.
 func (l *Ledger) CountPermits(demand Demand) int {
-	if demand.PageDelay > rules[Backlog].maxPageDelay {
-		return max(1, l.CoreCount/2)
+	if demand.HasPages {
+		return max(1, l.CoreCount/4)
 	}
 	return max(1, l.CoreCount*3/4)
 }

@@ -25,15 +25,15 @@ func measureShare(class Class, demand Demand, stepDuration time.Duration) float6
 
 func TestOutrankedClassGetsItsMinimumShare(t *testing.T) {
 	const unlimited = 0.5 // One core.
-	shortDelay := rules[Backlog].maxPageDelay + 1
 	for _, test := range []struct {
 		demand   Demand
 		expected [ClassCount]float64
 	}{
 		{Demand{}, [...]float64{unlimited, unlimited}},
-		{Demand{HasLiveBurst: true}, [...]float64{unlimited, rules[Backlog].minShare}},
-		{Demand{PageDelay: shortDelay}, [...]float64{unlimited, rules[Backlog].minShare}},
-		{Demand{PageDelay: time.Hour, HasLiveBurst: true}, [...]float64{rules[Live].minShare, rules[Backlog].minShare}},
+		{Demand{HasLiveBurst: true}, [...]float64{unlimited, minShares[Backlog]}},
+		{Demand{HasPages: true}, [...]float64{unlimited, unlimited}},
+		{Demand{PageDelay: time.Millisecond}, minShares},
+		{Demand{PageDelay: time.Hour, HasLiveBurst: true}, minShares},
 	} {
 		for class := range ClassCount {
 			for _, stepDuration := range []time.Duration{100 * time.Microsecond, 20 * time.Millisecond} {
@@ -58,30 +58,29 @@ func TestCreditAndDebtAreBounded(t *testing.T) {
 	}
 }
 
-func TestDelayedPagesTakePermitsFromIngest(t *testing.T) {
-	for coreCount, expected := range map[int][2]int{1: {1, 1}, 4: {3, 2}, 32: {24, 16}} {
+func TestPagesTakePermitsFromIngest(t *testing.T) {
+	for coreCount, expected := range map[int][2]int{1: {1, 1}, 4: {3, 1}, 32: {24, 8}} {
 		ledger := Ledger{CoreCount: coreCount}
-		actual := [2]int{ledger.CountPermits(Demand{}), ledger.CountPermits(Demand{PageDelay: time.Second})}
+		actual := [2]int{ledger.CountPermits(Demand{}), ledger.CountPermits(Demand{HasPages: true})}
 		if actual != expected {
-			t.Errorf("%d cores have %v permits without and with delayed pages, expected %v", coreCount, actual, expected)
+			t.Errorf("%d cores have %v permits without and with pages, expected %v", coreCount, actual, expected)
 		}
 	}
 }
 
-func TestQueueOfPagesHoldsBacklogAndThenNarrowsItsWindow(t *testing.T) {
-	const start, excess = time.Hour, 50 * time.Millisecond
-	ledger, holdEnd := Ledger{CoreCount: coreCount}, start+rules[Backlog].holdFactor*excess
-	ledger.RecordPageDelay(start, rules[Backlog].maxPageDelay)
+func TestQueueOfPagesHoldsIngestAndThenNarrowsBacklogWindow(t *testing.T) {
+	const start, pageDelay = time.Hour, 50 * time.Millisecond
+	ledger, holdEnd := Ledger{CoreCount: coreCount}, start+holdFactor*pageDelay
+	ledger.RecordPageDelay(start, 0)
 	if scale := ledger.GetBacklogWindowScale(start); scale != 1 {
-		t.Errorf("the window has the scale %v after a queue within maxPageDelay, expected 1", scale)
+		t.Errorf("the window has the scale %v without a queue, expected 1", scale)
 	}
-	ledger.RecordPageDelay(start, rules[Backlog].maxPageDelay+excess)
+	ledger.RecordPageDelay(start, pageDelay)
 	for class := range ClassCount {
 		ledger.Charge(class, start, time.Minute)
-	}
-	if !ledger.CanStart(Live, start, Demand{}) || ledger.CanStart(Backlog, holdEnd-1, Demand{}) ||
-		!ledger.CanStart(Backlog, holdEnd, Demand{}) {
-		t.Errorf("expected Live to start at once after the queue, and Backlog after %s", holdEnd-start)
+		if ledger.CanStart(class, holdEnd-1, Demand{}) || !ledger.CanStart(class, holdEnd, Demand{}) {
+			t.Errorf("expected class %d to start exactly %s after the queue", class, holdEnd-start)
+		}
 	}
 	for now, expected := range map[time.Duration]float64{
 		start: minWindowScale, holdEnd: minWindowScale, holdEnd + windowRampDuration/2: 0.5, holdEnd + time.Hour: 1,
