@@ -41,6 +41,7 @@ func listMigrations() []migration {
 		{8, 9, infallible((*engine).flagReplayedOldDays)},
 		{0, 9, (*engine).upgradeVoidUnits},
 		{0, 9, infallible((*engine).upgradeWatchedDays)},
+		{8, 9, infallible((*engine).upgradeBatchTimes)},
 	}
 }
 
@@ -86,6 +87,17 @@ func (e *engine) upgradeWatchedDays() {
 	}
 	e.state.Watched.Days.addAll(e.state.DoubledDays)
 	e.state.Watched.UnverifiedDays, e.state.DoubledDays = e.state.DoubledDays.subtract(e.state.VerifiedDays), nil
+}
+
+// upgradeBatchTimes gives a BatchTime to each cursor that 0.5.0 has last advanced. Without one, the first batch of a
+// lane with files would require control totals for every day that it has claimed.
+func (e *engine) upgradeBatchTimes() {
+	for id, cursor := range e.state.Lanes.Cursors {
+		if cursor.BatchTime == 0 && len(cursor.Spans) > 0 {
+			cursor.BatchTime = minTime(cursor.GetThrough(), e.clock.readTime().getLatest()).UnixMilli()
+			e.state.Lanes.Cursors[id] = cursor
+		}
+	}
 }
 
 // upgradeVoidUnits adds the units of the voids to the daily totals, as far as the log has them.

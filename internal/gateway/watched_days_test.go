@@ -258,6 +258,21 @@ func TestMigrationRequiresTotalsOnlyForWatchedDaysThatAreNotExact(t *testing.T) 
 	s.requireUnverifiedDays("1..1 3..3")
 }
 
+func TestFirstBatchWithFilesKeepsTheDaysOfACursorWithoutABatchTimeExact(t *testing.T) {
+	for _, version := range []int{8, 9} {
+		s := newLaneStoreWithWindow(t, 7)
+		s.tradeDays(0, 3)
+		for id, cursor := range s.engine.state.Lanes.Cursors {
+			cursor.BatchTime = 0
+			s.engine.state.Lanes.Cursors[id] = cursor
+		}
+		s.upgradeFromVersion(version)
+		s.a.hasFileSource = true
+		s.tradeDays(4, 4)
+		s.requireUnverifiedDays("3..4")
+	}
+}
+
 func TestUnitsOfControlTotalsAllowForEachWayToCountVoids(t *testing.T) {
 	for _, version := range []int{9, stateVersion} {
 		s := newTestStore(t)
