@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -41,12 +42,68 @@ func newUpgradedStore(t *testing.T, arrival time.Duration, sales []simulate.Tran
 }
 
 func TestResentSaleOfAnUnmarkedImportCountsOnce(t *testing.T) {
-	s := newUpgradedStore(t, 2*oneDay, newReceipts(derivedIDFormat), true)
-	expected := s.getRecorded()
-	s.send(newReceipts(tillIDFormat)...)
+	for importedFormat, resentFormat := range map[string]string{derivedIDFormat: tillIDFormat, "5%.0s%d": "6%.0s%d"} {
+		s := newUpgradedStore(t, 2*oneDay, newReceipts(importedFormat), true)
+		expected := s.getRecorded()
+		s.send(newReceipts(resentFormat)...)
+		s.settle()
+		if recorded := s.getRecorded(); recorded != expected || s.isFlagged(1) {
+			t.Errorf("the totals are %+v and isFlagged(1)=%t, expected %+v and false", recorded, s.isFlagged(1), expected)
+		}
+	}
+}
+
+func TestUnmarkedReturnOfAnUnmarkedImportFlagsBothDays(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	s.tradeOnDay(2)
+	s.send(newReceipts(derivedIDFormat)...)
+	s.closeWithCount(1, 20)
+	s.send(newReturn("return", formatReceiptID(tillIDFormat, 1, 99), 2*oneDay+time.Hour, 100))
+	s.upgradeFromUnmarkedLog()
+	s.advanceTo(3*oneDay + 8*time.Hour)
 	s.settle()
-	if recorded := s.getRecorded(); recorded != expected || s.isFlagged(1) {
-		t.Errorf("the totals are %+v and isFlagged(1)=%t, expected %+v and false", recorded, s.isFlagged(1), expected)
+	s.requireFlaggedDays(2, 1, 2)
+}
+
+func TestVoidOfAnUnknownIDFlagsTheUnmarkedDaysOfLanes(t *testing.T) {
+	for _, originalID := range []string{"T0010", "5010", formatReceiptID("3-%s-%04d", 1, 10)} {
+		s := newLaneStoreWithWindow(t, 4)
+		s.tradeDays(0, 2)
+		s.upgradeFromUnmarkedLog()
+		s.requireUnverifiedDays("")
+		s.sendThrough(s.b, newVoid("void", originalID, 2*oneDay+10*time.Hour))
+		s.tradeDays(3, 3)
+		if !s.isFlagged(1) {
+			t.Errorf("originalID=%s: day 1 is exact without the void", originalID)
+		}
+	}
+}
+
+func TestReturnOfAnotherStoresSaleFlagsNoUnmarkedDayOfTheSameTills(t *testing.T) {
+	if knownbug.ExpectFailure(t, `0\.\.2`) {
+		return
+	}
+	s := newLaneStoreWithWindow(t, 4)
+	s.tradeDays(0, 2)
+	s.sendThrough(s.b, newReturn("return", "other-store-7", 2*oneDay+10*time.Hour, 100))
+	s.upgradeFromUnmarkedLog()
+	s.tradeDays(3, 3)
+	s.requireUnverifiedDays("")
+}
+
+func TestTakeoverKeepsTheWholeDaysOfEstimatedLinesExact(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1 is flagged`) {
+		return
+	}
+	s := newLaneStoreWithWindow(t, 7)
+	s.tradeDays(0, 3)
+	s.markLinesAsEstimates(s.a, s.b)
+	s.takeOverAt(3*oneDay + 12*time.Hour)
+	s.reportUntil(5*oneDay, s.a, s.b)
+	s.syncCentral()
+	if s.isFlagged(1) {
+		t.Error("day 1 is flagged, although the replay adds nothing to it")
 	}
 }
 
