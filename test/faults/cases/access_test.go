@@ -69,7 +69,8 @@ func TestStoreCertificateCoversOnlyItsStore(t *testing.T) {
 		&wire.PeerMessage{Body: &wire.PeerMessage_Repair{Repair: delta}})
 	_, syncError := f.sendRequest(f.loadBundle(f.Aggregators[1].BundleDirectory), f.Aggregators[0], buildPush(delta))
 	for index, err := range []error{callError, sendError, syncError} {
-		if err == nil || f.ctx.Err() != nil {
+		// PermissionDenied comes from a handler, which must not have been reached.
+		if err == nil || f.ctx.Err() != nil || status.Code(err) == codes.PermissionDenied {
 			t.Fatalf("request %d with a certificate of the other role got %v, expected a closed connection", index, err)
 		}
 	}
