@@ -30,7 +30,7 @@ We had expected more from the table alone. It is what makes the ticket short and
 
 ## Secrecy
 
-This argument is by a model, from the source of `crypto/tls` in Go 1.26.8. Nobody else has reviewed it yet.
+This argument is by a model, from the source of `crypto/tls` in Go 1.26.8. A second model has [read it](#second-reading). No cryptographer has.
 
 **Claim.** Recorded traffic of a resumed connection stays secret unless the adversary has both a means to break P-256 and the secret of a session that the connection descends from, with no ML-KEM exchange between the two.
 
@@ -52,6 +52,24 @@ A ticket is sent encrypted and presented in the clear, so an observer can link o
 
 **Revocation and expiry.** A session carries its certificates. The aggregator checks that identity against its catalog at each hello and request, and the gateway in `VerifyConnection`, which Go calls on resumption too. Go rechecks the chain's expiry.
 `TestRevocationAppliesToAResumedSession` and `TestResumedSessionKeepsEveryCheck` cover both ends.
+
+### Second reading
+
+A model that did not write the code compared the argument with the same source, and with `internal/bundle` and `internal/transport`. **The claim and its four steps hold.**
+It confirmed the order of `VerifyConnection`, the client's signature and `sendSessionTickets`, that `CurveID` precedes both checks, and that a resumption needs `pskModeDHE` and a valid binder.
+Peers have no session cache, so they get no ticket. The claim is about recorded traffic: certificates are not post-quantum, as in 0.6.0.
+
+Three statements above are weaker than they read. None exposes traffic without a stolen PSK.
+
+| Statement | Correction |
+|---|---|
+| Exposed for at most two days | That is the schedule, and nothing enforces it. Each resumption starts a new 7 days, so no check bounds the age of a chain's last ML-KEM exchange. A renewal is not repeated before the next one is due. If its handshake fails, `crypto/tls` deletes the ticket, which ends the chain too. If only its dial fails or its ticket is lost, the chain continues. To enforce the bound, keep the time of that exchange in the table, and let `canResume` refuse an old one. |
+| Up to four PSKs for each store | That is what the table references. Go does not erase a removed one, so a memory dump can have more. |
+| A replay evicts the replayed ticket first | That holds for replays in sequence. Four that pass `findSession` before any reaches `addSession` evict the gateway's current ticket too. If that falls between the two lookups of its next hello, that hello is refused. The cost is one failed attempt and one full handshake. |
+
+A thief who uses a PSK can also renew it, as with a ticket of 0.6.0. The gateway's next full handshake now removes the thief's sessions, which 0.6.0 could not do.
+
+On real processes, a gateway that had resumed with each of three aggregators was revoked while one of them was cut off. That one confirmed no catalog, and refused the gateway after its return. Nothing was acked.
 
 ## One hello
 
