@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -103,5 +104,25 @@ func TestSuccessorAppliesALaneEditThatTheAdoptedVersionPrecedes(t *testing.T) {
 				t.Errorf("the gaps are %q, expected a missing lane on each day that it has not reported", s.formatGaps())
 			}
 		})
+	}
+}
+
+// adoptLaneEdits takes any other revision for an edit that may have removed the missing lane.
+func TestReportEndsAnAdoptedMissingLaneAfterAnUnrelatedEdit(t *testing.T) {
+	if knownbug.ExpectFailure(t, `editCount=1: the gaps are "missing_lane 1..2"`) {
+		return
+	}
+	for editCount := range uint64(2) {
+		s := newSyncedLaneStore(t)
+		s.reportUntil(2*oneDay+8*time.Hour, s.a) // Lane b is down.
+		s.syncAsNewProcess()
+		s.config.Catalog = s.config.Catalog.Clone()
+		s.config.Catalog.Revision += editCount
+		s.replaceDisk(nil)
+		s.syncAsNewProcess()
+		s.reportUntil(4*oneDay+8*time.Hour, s.a, s.b)
+		if len(s.engine.builder.gaps[wire.Gap_MISSING_LANE]) > 0 {
+			t.Errorf("editCount=%d: the gaps are %q, expected no missing lane", editCount, s.formatGaps())
+		}
 	}
 }
