@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
 	. "github.com/storesum/storesum/test/store/storetest"
 )
 
@@ -27,7 +28,7 @@ func (r *runner) injectFault(s step, random *rand.Rand) bool {
 	switch s.Action {
 	case actionSnapshot:
 		r.snapshots = append(r.snapshots, snapshot{r.disk.CopyFiles(), maps.Clone(r.received), r.central})
-	case faultKill, faultFailedWrites, faultLostMessage: // The next exchange has them.
+	case faultKill, faultFailedWrites, faultLostMessage, faultLostFold: // The next exchange has them.
 	case faultPowerLoss:
 		r.restartOrTakeOver(r.stopMachines(true))
 	case faultStandbyDisk:
@@ -152,6 +153,15 @@ func (r *runner) failCentral(fault action, random *rand.Rand) (isInjected bool) 
 	}
 	r.protocol.Reset()
 	return true
+}
+
+// loseFold shows the observer the pushes of a release, of which the central tier saves none with cells.
+func (r *runner) loseFold(random *rand.Rand) {
+	r.deliverLanes(random)
+	RequireValue(r.gateway.SetManualClock(StartTime.Add(r.now)))
+	r.syncCentral(func(_ int, request *wire.GatewayMessage) bool { return len(request.GetPush().GetBlocks()) > 0 })
+	r.failDisks(faultEmptyDisks, random)
+	r.injectFault(step{Action: faultLaneOutage}, random)
 }
 
 // failBothTiers discards the snapshots, which may be of the lost branch. The difference from a lost version is a

@@ -21,12 +21,13 @@ var (
 	// ordinaryActions may flag no day that has ended and is delivered.
 	ordinaryActions = []action{
 		inputSettle, inputRotation, inputRepeatedExport, actionSnapshot, faultPowerLoss, faultKill, faultFailedWrites,
-		faultStandbyDisk, faultWANOutage, faultLostMessage, faultLaneOutage, inputTotals, faultEmptyCentral, faultOldCentral,
+		faultStandbyDisk, faultWANOutage, faultLostMessage, faultLaneOutage, faultLaneOutage, inputTotals,
+		faultEmptyCentral, faultOldCentral,
 	}
 	otherActions = []action{
 		inputImport, inputCutImport, inputRefusedImport, inputUnsentSale, inputClearing, inputLaneEdit, faultLanePowerLoss,
 		faultEmptyLaneDisk, faultTillClock, faultEmptyDisks, faultOldDisks, faultLogDamage, faultBothTiers,
-		inputLostReceipt, inputNoCorrection, inputImportedReturn,
+		inputLostReceipt, inputNoCorrection, inputImportedReturn, faultLostFold,
 	}
 	// extraSaleCounts has the number of transactions that an operator's input brings.
 	extraSaleCounts = map[action]int{
@@ -61,7 +62,14 @@ func generateHistory(seed uint64) history {
 		tills.ConflictRate, tills.MalformedRate = 0, 0
 	}
 	h, actions := history{HasWatcher: random.IntN(4) == 0}, pickActions(tills, isOrdinary)
-	h.HasDailyTotals = tills.DrawEvent(0.25) != h.HasWatcher
+	h.HasDailyTotals = tills.DrawEvent(0.25) || h.HasWatcher && tills.DrawEvent(0.3)
+	if h.HasWatcher && !isOrdinary {
+		actions = append(actions, inputLostReceipt, inputLostReceipt)
+	}
+	if slices.Contains(actions, inputNoCorrection) {
+		tills.MalformedRate, tills.ReturnRate = 0.08, 0.15
+		actions = append(actions, inputNoCorrection)
+	}
 	actionRate, maxReceiptCount := PickOne(random, 0.1, 0.25, 0.5), PickOne(random, 6, 24, 24, 60)
 	for now, end := time.Duration(0), PickOne(random, Window, 2*Window, 2*Window, 4*Window); now < end; {
 		interval := tills.PickDuration(PickOne(random, time.Hour, maxStepInterval, maxStepInterval))

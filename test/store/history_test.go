@@ -49,6 +49,8 @@ const (
 	faultLogDamage    action = "log_damage"
 	faultEmptyCentral action = "empty_central"
 	faultOldCentral   action = "old_central"
+	// faultLostFold loses the next push of cells and then both disks, while a lane is unreachable for the replay.
+	faultLostFold action = "lost_fold"
 	// faultBothTiers is a central loss and a disk loss before the next sync.
 	faultBothTiers action = "both_tiers"
 )

@@ -194,7 +194,7 @@ func (r *runner) sendDailyTotals() {
 			r.sendTotals(day)
 		}
 	}
-	r.syncCentral(-1)
+	r.syncCentral(nil)
 }
 
 func (r *runner) settleStore() {

@@ -133,7 +133,7 @@ func (r *runner) runStep(s step) {
 		r.counters[string(s.Action)]++
 		r.isOrdinary = r.isOrdinary && !slices.Contains(otherActions, s.Action)
 	}
-	if s.Action == faultKill || s.Action == faultFailedWrites || s.Action == faultLostMessage {
+	if slices.Contains([]action{faultKill, faultFailedWrites, faultLostMessage, faultLostFold}, s.Action) {
 		r.nextFault = &s
 	} else {
 		r.runExchange(s.Seed)
@@ -147,18 +147,22 @@ func (r *runner) runStep(s step) {
 func (r *runner) runExchange(seed uint32) {
 	random, fault := rand.New(rand.NewPCG(uint64(seed), 1)), r.nextFault
 	r.nextFault = nil
-	if fault != nil && fault.Action != faultLostMessage {
+	var isLost func(int, *wire.GatewayMessage) bool
+	switch {
+	case fault == nil:
+	case fault.Action == faultLostMessage:
+		isLost = func(index int, _ *wire.GatewayMessage) bool { return index == int(fault.Seed%4) }
+	case fault.Action == faultLostFold:
+		r.loseFold(random)
+	default:
 		r.deliverToFailingDisk(*fault, random)
 	}
-	lostIndex, isUnsynced := -1, r.isUnsynced
-	if fault != nil && fault.Action == faultLostMessage {
-		lostIndex = int(fault.Seed % 4)
-	}
+	isUnsynced := r.isUnsynced
 	r.deliverLanes(random)
 	r.resubmitConflicts()
 	RequireValue(r.gateway.SetManualClock(StartTime.Add(r.now)))
-	r.syncCentral(lostIndex)
-	if lostIndex >= 0 || isUnsynced && !r.isUnsynced {
+	r.syncCentral(isLost)
+	if isLost != nil || isUnsynced && !r.isUnsynced {
 		r.runExchange(seed)
 	}
 }
@@ -184,8 +188,9 @@ func (r *runner) observeBatch(body []byte) []byte {
 	return r.bug.editBatch(body)
 }
 
-// syncCentral runs the sync protocol until it is idle, or until the request or reply with the index lostIndex.
-func (r *runner) syncCentral(lostIndex int) {
+// syncCentral runs the sync protocol until it is idle, or until isLost, unless nil, holds for a message. A request
+// has an even index, and its reply the next.
+func (r *runner) syncCentral(isLost func(index int, request *wire.GatewayMessage) bool) {
 	RequireNoError(r.flushMirror())
 	if r.now < r.reconnectTime {
 		return
@@ -199,10 +204,10 @@ func (r *runner) syncCentral(lostIndex int) {
 		}
 		r.observer.ObservePush(request.GetPush())
 		var reply *wire.AggregatorMessage
-		if lostIndex != 2*index {
+		if isLost == nil || !isLost(2*index, request) {
 			reply = r.answerRequest(request)
 		}
-		if lostIndex == 2*index || lostIndex == 2*index+1 {
+		if reply == nil || isLost != nil && isLost(2*index+1, request) {
 			r.protocol.Reset()
 			return
 		}
