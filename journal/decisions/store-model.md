@@ -16,3 +16,53 @@ The five runners of `test/recovery` and the watcher's model each have some input
 | 3. No two versions differ by too few shoppers, and no two pushes of an hour do, saved or lost. | `too_few_shoppers`, `second_fold` |
 | 4. After true totals each day is exact, unless it is near a permanent loss or a clearing. | `flag_after_true_totals` |
 | 5. Ordinary inputs and faults leave no flag, without any totals unless files are watched. | `ordinary_day_flagged` |
+
+| Kind | Steps |
+|---|---|
+| Inputs | Sales, returns, exchanges, voids, malformed and misdated lines with or without a correction, conflicts, imports (whole, cut, refused, with a return), totals, clearings, settles, a lane's deletion and return, and a watched journal's rotations, repeats and losses |
+| Faults with a current copy | Power loss, a kill within a write, failed writes at either machine |
+| Other faults | Empty and old disks, log damage, WAN and lane outages, lost messages and folds, a lane's power loss or empty disk, the till's clock, empty and old aggregators, both tiers at once |
+
+The default run has 32 seeds. A seed costs about 0.6 s of CPU on a loaded machine, since property 2 runs it twice.
+
+## Determinism
+
+Outbox ids and the shopper key are random, and cannot be seeded in parallel tests. So nothing may depend on a byte count.
+
+| Tried | Result | Now |
+|---|---|---|
+| Log damage at a random offset | The two runs lost other records. | It strikes the record of a chosen transaction. |
+| Power loss within a write | The standby can complete the interrupted sync. Both states are valid, but fold differently. | A fault within a write is a kill. Power fails only between requests. |
+| A failing write beside a running stream | The stream ends and drops its queue, so the scheduler chose the standby's state. 3 of 160 seeds differed. My first guess, that write counts vary, was wrong. | The stream is flushed before the failure. |
+| Lanes that connect freely | Their order was the scheduler's. | Each is connected only for its turn. |
+
+The third row matters for the transport: a standby that lacks an unconfirmed tail closed a day one release later than a restart did. No figure was wrong.
+
+## Planted bugs
+
+Five bugs between the components run with the tests, at least one for each property. These were planted in the product's source:
+
+| Bug | Seeds that fail |
+|---|---|
+| The mirror sends no file sync; no directory sync | 20 of 32 each |
+| A claim's end is ignored | 4 of 64 |
+| A watched day needs no totals | 1 of 64, after I made lost receipts more frequent. None of 32 before. |
+| `MarkUnverified` sets no `UnverifiedDays` | **None** of 32. Other marks may cover the same days; I did not check. |
+| A rejected refund flags no original | **None** of 32 to 64, in four variants. Three left another path that flags it. The fourth is unexplained. |
+| No announcements | **None** of 64, even with the step `lost_fold` |
+
+So `test/recovery` keeps all five runners.
+
+## Findings
+
+Two bugs have marked tests in `testdata/known_bugs`. A loss of both tiers after a lane's deletion gives a wrong exact day; the generator omits that pair of steps until it is fixed. An old disk makes a false mismatch of a deleted day with a resubmitted conflict, in about 1 of 500 seeds.
+The other failures were the model's. Its operator sent totals over a correction window after a loss, which the manual forbids, and did not repeat totals that a later void had outdated.
+
+## Not covered
+
+- Stores without lanes, two active gateways, and `pairing`. The model decides each takeover itself.
+- A gateway's system clock and its jumps, since the clock is manual. A till's clock is covered only against that one.
+- A pair of relays, old disks of lanes, and the outboxes' retention.
+- Edits of the window, categories or privacy, removals, resolutions, and stored data of earlier releases.
+- Watched CSV, POSLog and totals files, which the watcher's own model has.
+- Property 4 excuses two windows before each permanent loss and one after, and every day up to a loss of both tiers.

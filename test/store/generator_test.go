@@ -66,8 +66,9 @@ func generateHistory(seed uint64) history {
 	if h.HasWatcher && !isOrdinary {
 		actions = append(actions, inputLostReceipt, inputLostReceipt)
 	}
-	if slices.Contains(actions, inputNoCorrection) {
-		tills.MalformedRate, tills.ReturnRate = 0.08, 0.15
+	var wrongReturnRate float64
+	if slices.Contains(actions, inputNoCorrection) { // Wrong sales would flag the days that a wrong return must flag.
+		tills.MalformedRate, tills.ReturnRate, wrongReturnRate = 0, 0.15, 0.15
 		actions = append(actions, inputNoCorrection)
 	}
 	actionRate, maxReceiptCount := PickOne(random, 0.1, 0.25, 0.5), PickOne(random, 6, 24, 24, 60)
@@ -79,6 +80,9 @@ func generateHistory(seed uint64) history {
 			age := min(interval, maxReceiptAge) * time.Duration(remaining) / time.Duration(maxReceiptCount+1)
 			// A receipt can wait for its lane, and then for its correction.
 			receipt := tills.GenerateReceipt(now-max(age.Truncate(time.Second), time.Second), now+maxOutage+3*maxStepInterval)
+			if wrongReturnRate > 0 && receipt[0].Type == pos.Return {
+				receipt[0].IsMalformed = tills.DrawEvent(wrongReturnRate)
+			}
 			sales.Transactions = append(sales.Transactions, receipt...)
 		}
 		h.Steps = append(h.Steps, sales)
