@@ -56,7 +56,8 @@ So `test/recovery` keeps all five runners.
 ## Findings
 
 Two bugs have marked tests in `testdata/known_bugs`. A loss of both tiers after a lane's deletion gives a wrong exact day; the generator omits that pair of steps until it is fixed. An old disk makes a false mismatch of a deleted day with a resubmitted conflict, in about 1 of 500 seeds.
-The other failures were the model's. Its operator sent totals over a correction window after a loss, which the manual forbids, and did not repeat totals that a later void had outdated.
+The other failures were the model's. Its operator sent totals over a correction window after a loss, which the manual forbids, and did not repeat totals that a later void had outdated. It misdated a line while the gateway's manual clock was still on the previous day, and expected a rejected import to count.
+The last large run had 600 new seeds, 2,782 takeovers and 120,376 checks of an exact day. Its only failures were those two. The 2,000 seeds of the design have not been run.
 
 ## Not covered
 

@@ -82,9 +82,11 @@ func (r *runner) addTransactions(transactions []*Transaction) {
 
 func (r *runner) saveTransactions(transactions []*Transaction, isFirstUpload bool) {
 	var lines [laneCount][][]byte
+	// A misdated line flags the day of the gateway's clock, which a manual one reaches only after the delivery.
+	mayMisdate := GetUnixDay(r.gateway.GetStatus().Time.Unix()) == GetDay(r.now)
 	for _, t := range transactions {
 		index := getLaneIndex(t) % len(r.catalog.Stores[0].Lanes)
-		lines[index] = append(lines[index], encodeLine(t, isFirstUpload && t.IsMalformed))
+		lines[index] = append(lines[index], encodeLine(t, isFirstUpload && t.IsMalformed, mayMisdate))
 	}
 	for index, l := range r.lanes {
 		l.saveLines(lines[index])
@@ -142,15 +144,18 @@ func (r *runner) importTransactions(transactions []*Transaction, cutSale *Transa
 		if t.Type != pos.Sale {
 			mark.RefundTimes = append(mark.RefundTimes, StartTime.Add(t.Time).Unix())
 		}
-		body = append(append(body, encodeLine(t, false)...), '\n')
+		body = append(append(body, encodeLine(t, false, false)...), '\n')
 	}
 	RequireValue(r.gateway.MarkUnverified(mark))
 	r.isOrdinary = false
 	sendFile := func() (gateway.IngestReport, error) {
 		return r.gateway.Ingest(RequireValue(pos.ParseBatch(body)), true)
 	}
-	if r.repeatUntilCopied(sendFile).Accepted == 0 {
+	report := r.repeatUntilCopied(sendFile)
+	if report.Accepted == 0 {
 		return false
+	} else if len(report.Rejected) > 0 { // Retention has deleted the day of the sale.
+		r.excuseDays(GetDay(transactions[0].Time), GetDay(transactions[0].Time))
 	}
 	for _, t := range transactions {
 		r.journal, r.received[t] = append(r.journal, t), true

@@ -61,7 +61,7 @@ func getLaneIndex(t *Transaction) int {
 }
 
 // encodeLine returns the till's JSON line. A wrong one is malformed or, for some sales, dated in another year.
-func encodeLine(t *Transaction, isWrong bool) []byte {
+func encodeLine(t *Transaction, isWrong, mayMisdate bool) []byte {
 	fields := map[string]any{"id": t.GetID(), "type": t.Type, "time": StartTime.Add(t.Time)}
 	for name, value := range map[string]string{"original_id": t.OriginalID, "shopper": t.Shopper} {
 		if value != "" {
@@ -71,7 +71,7 @@ func encodeLine(t *Transaction, isWrong bool) []byte {
 	if len(t.Lines) > 0 {
 		fields["lines"] = t.Lines
 	}
-	if isWrong && t.Type == pos.Sale && t.Time/time.Second%2 == 0 {
+	if isWrong && mayMisdate && t.Type == pos.Sale && t.Time/time.Second%2 == 0 {
 		fields["time"] = StartTime.Add(t.Time).AddDate(1, 0, 0)
 	} else if isWrong {
 		fields["lines"] = []map[string]any{{"category": Categories[0], "units": "one", "amount_cents": 100}}
