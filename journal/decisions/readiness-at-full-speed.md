@@ -18,6 +18,14 @@ The slow mark already reaches peers, the Go client and the dashboard, so they al
 
 Readiness does not return to false for a later build. A large import or an edit makes all replicas build at once, and the first to finish would then take the others out of the load balancer.
 
+## What it uncovered
+
+Readiness now depends on the maintenance loop, which showed two faults that had only cost speed:
+
+- A failed build waited 10 s for its retry, also for damage that peers repair at once. The delay now doubles from 250 ms.
+- A node that began to serve between two calls of `IsServing` ran its first pass with the zero time, and panicked. The deferred wait for another goroutine then held that panic forever, with no log line, and the node never built sums again.
+  One start in a whole test run met it, and none of 1,500 in a loop. Forcing the zero time gave the same silent stop. The loop now reads the state once, and reports a panic as a failed pass.
+
 ## What remains
 
 A restart still rebuilds the outdated periods, the preparation and the groups. Keeping them is a separate change.

@@ -1,10 +1,15 @@
 package localcluster
 
 import (
+	"errors"
 	"io"
 	"net"
 	"sync"
+	"syscall"
+	"time"
 )
+
+const listenTimeout = 5 * time.Second
 
 // lanProxy is one TCP path inside a store. Unlike a Link, it tells a partition, which stalls the bytes and delivers
 // them late, from a process that is not running, whose port refuses connections.
@@ -45,7 +50,12 @@ func (p *lanProxy) startListening() error {
 	if p.listener != nil {
 		return nil
 	}
+	// A child that another test has just forked can hold an earlier listener of the port until its exec.
 	listener, err := net.Listen("tcp4", p.address)
+	for start := time.Now(); errors.Is(err, syscall.EADDRINUSE) && time.Since(start) < listenTimeout; {
+		time.Sleep(listenTimeout / 500)
+		listener, err = net.Listen("tcp4", p.address)
+	}
 	if err != nil {
 		return err
 	}
