@@ -1,5 +1,7 @@
 # Shares of the cores in place of deadlines
 
+[Runs on an idle machine](storm-tail.md) have since changed the thresholds, the permits and the live share.
+
 ## Problem
 
 [Pacing](ingest-pacing.md) drained the live queue in 1.3 s and the backlog in 7 s, whatever the work and whatever the pages needed. That was wrong in both directions.

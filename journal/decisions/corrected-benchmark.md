@@ -64,7 +64,16 @@ One profile of the storm's first 4 s, at 505 pages a second, had 64% of its samp
 
 ### The worse runs
 
-[Performance](../../docs/internals/performance.md) lists each run. The rates went 505, 612, 704, 612, 704, 761, 848 on one machine, and 612, 761, 761 on another.
+| `RATE` | Pages a second | Page p99 | Refused | Release to visible, p99 (target 2,000) | Drain, s (5) | CPU time a page (1.5) | Go memory, GB (2) |
+|---|---|---|---|---|---|---|---|
+| 3,250 | 505 | 44 | 0 | 1,468 | 4.1 | 16.6 | 4.3 |
+| 3,900 | 612 | 59, 75 | 0 | 1,813, 1,689 | 4.1, 4.1 | 16.8, 16.6 | 4.6, 4.4 |
+| 3,900, while the host took 22% to 34% of the cores' time | 612 | Refused | 845 | 2,696 | 9.6 | 22.9 | 4.6 |
+| 4,550 | 704 | 169, 65 | 0 | 2,071, 1,827 | 5.1, 4.1 | 16.4, 16.1 | 4.6, 4.4 |
+| 4,900 | 761 | 62, 58, 67 | 0 | 1,649, 1,778, 1,729 | 4.3, 4.2, 4.6 | 16.0, 14.9, 14.7 | 4.3, 4.3, 4.2 |
+| 5,500 | 848 | 170 | 0 | 1,726 | 5.0 | 16.1 | 4.6 |
+
+The rates went 505, 612, 704, 612, 704, 761, 848 on one machine, and 612, 761, 761 on another.
 The first at 704 had a p99 of 169 ms, so 761 is the edge and not a safe rate. The second machine's first run lost 22% to 34% of its cores' time to the host, and refused 845 requests at 612.
 In all three of that machine's runs, the nodes had rebuilt their sums before the window (see below), and so did not share those files' page cache.
 

@@ -61,9 +61,45 @@ One permit, strict, narrow, and a live share of 15%. One builder beside requests
 - *Follow* showed no gain, and would wake an idle node five times as often.
 - The cost is freshness: a storm on busy nodes is visible later. Pages win, since data arrives hourly.
 
-That exact combination was first run in [the final figures](../../docs/internals/performance.md).
+We landed that combination without having run it. The next table has its first runs.
+
+## Where the time goes
+
+These are all runs of f861c9f7, on one idle machine of 32 cores. Every answer's versions and totals were checked, and one in 100 in full; none was wrong or refused.
+The limits and the method are those of [0.6.0's table](corrected-benchmark.md#the-table). [Performance](../../docs/internals/performance.md) has the runs of 0.6.0 between them.
+
+| Pages a second | 761 | 967 | 1,093 |
+|---|---|---|---|
+| **Drain, s** (limit 0.2) | **2.9, 3.2, 3.8** | **3.8, 3.8, 3.2** | **5.3** |
+| Live stores acked: half, s | 0.88, 0.97, 1.20 | 0.93, 1.08, 1.09 | 1.07 |
+| 90% | 1.49, 1.68, 2.22 | 1.84, 1.95, 1.82 | 1.81 |
+| The last | 1.83, 2.19, 2.71 | 2.19, 2.18, 2.19 | 2.01 |
+| Returning stores acked: half, s | 2.08, 2.27, 2.41 | 2.51, 2.59, 2.43 | 2.70 |
+| 90% | 2.67, 2.89, 3.40 | 3.43, 3.34, 2.91 | 3.92 |
+| The last | 2.87, 3.17, 3.79 | 3.76, 3.79, 3.16 | 5.28 |
+| Long tail, from 90% to the last, s | 0.20, 0.28, 0.39 | 0.33, 0.44, 0.24 | 1.36 |
+| Shed handshakes | 0 | 0 | 158 |
+| **Page: median, ms** (limit 1.7) | **8.3, 8.4, 9.4** | **10.0, 9.6, 9.2** | **11.0** |
+| p99 | 70, 61, 77 | 75, 88, 82 | 100.3 |
+| Mean page, ms: queue; barrier | 0.9, 0.8, 1.5; 2.9, 2.7, 3.6 | 1.9, 2.6, 1.6; 3.5, 3.9, 3.4 | 3.4; 4.8 |
+| Scan; encoding; network | 6.1, 6.1, 6.9; 1.1 to 1.2; 1.7 to 1.9 | 6.8, 6.9, 6.5; 1.1 to 1.2; 1.8 to 2.0 | 7.6; 1.2; 1.9 |
+| Slowest 1%, ms: queue; barrier; scan | 18, 11, 20; 23, 16, 24; 40, 46, 46 | 30, 34, 26; 12, 21, 27; 44, 44, 37 | 42; 31; 62 |
+| Those that were sent during the drain | 18%, 76%, 37% | 63%, 37%, 29% | 13% |
+| **Surviving nodes' cores up to the 90%:** user code | 74%, 75%, 72% | 74%, 77%, 78% | 78% |
+| Kernel, sockets and files included | 10%, 8%, 9% | 10%, 9%, 11% | 8% |
+| Idle; idle while waiting for the disk | 15%, 15%, 18%; 1% | 15%, 13%, 10%; 0% | 13%; 0% |
+| **Idle in the long tail:** `agg-2`; `agg-4` | 17%, 37%, 24%; 23%, 24%, 10% | 7%, 17%, 19%; 18%, 12%, 21% | 30%; 27% |
+| The other three | 30% to 59% | 18% to 48% | 41% to 46% |
+| The cores' wait for the host's, over the whole run, s | 5, 68, 102 | 10, 3, 7 | 4 |
+
+At 967, the drain takes 16 to 19 times its limit, and the median page 5 to 6 times.
+
+- **The nodes compute.** The last stores are on the killed node's two peers, which stay busiest in the tail. At 1,093, the tail probably consists of the shed gateways' backoff.
+- **Most of the slowest pages now follow the drain,** in five runs of seven, in clusters of one or two seconds. These runs were not traced; in the traced ones, such clusters were collections.
+- **Freshness got worse.** At 761, the visible p99 was 1.3 to 1.8 s before this change, and is 1.8 to 2.7 s, in part on a busier host.
+- A whole run takes about 150 s, against 100 with the nodes of 0.6.0. We did not find the step that takes the difference.
 
 ## What stands in the way
 
-- A page still takes 11 to 14 ms of CPU time. At 1,200 a second, that is about 85% of the killed node's peers before any ingest, so the collection after the drain queued pages for 200 ms.
+- A page still takes 11 to 14 ms of CPU time. In a profile of the storm's first 3 s on a peer of the killed node, scans had 35% of the samples. At 1,200 a second, pages take about 85% of the killed node's peers before any ingest, so the collection after the drain queued pages for 200 ms.
 - A node allocates about 2 GB in the storm, of at most 3 GiB of headroom, and the early collection leaves only two thirds of that for certain. So a storm at the worst moment can still meet a collection, and on a node of 16 GiB, with 2 GiB, it probably does. Less allocation is the remedy.
