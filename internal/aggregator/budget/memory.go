@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/storesum/storesum/internal/cores"
 )
 
 // MemoryShares divides the memory that the process may use. The zero value has no page cache.
@@ -77,6 +79,13 @@ const minEarlyCollectionInterval = 2 * time.Second
 // CollectEarly runs the garbage collector if isNeeded is set, or the heap has used a third of its headroom. Calling it
 // while no store is releasing leaves the rest to the next storm, which then needs no collection.
 func CollectEarly(isNeeded bool) {
+	mode := os.Getenv("STORESUM_EARLY_COLLECTION")
+	if mode == "none" {
+		return
+	}
+	if mode == "cores" {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	}
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"},
 	}
@@ -100,6 +109,9 @@ func CollectEarly(isNeeded bool) {
 			chunk[offset] = 1
 		}
 		runtime.KeepAlive(chunk)
+	}
+	if mode == "cores" {
+		runtime.GOMAXPROCS(cores.GetCount())
 	}
 	runtime.GC()
 }
