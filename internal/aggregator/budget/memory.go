@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -83,9 +84,6 @@ func CollectEarly(isNeeded bool) {
 	if mode == "none" {
 		return
 	}
-	if mode == "cores" {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	}
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"},
 	}
@@ -103,15 +101,17 @@ func CollectEarly(isNeeded bool) {
 	// The runtime keeps only as much memory as was in use at the last collection. Without this garbage, a storm would
 	// take a page fault for every 4 kB that it allocates. More would start a collection by itself.
 	const chunkBytes = 128 << 10
-	for ; used < live+2*third; used += chunkBytes {
+	endFill := cores.TraceEvent("fill")
+	for ; !strings.Contains(mode, "nofill") && used < live+2*third; used += chunkBytes {
 		chunk := make([]byte, chunkBytes)
 		for offset := 0; offset < chunkBytes; offset += os.Getpagesize() {
 			chunk[offset] = 1
 		}
 		runtime.KeepAlive(chunk)
 	}
-	if mode == "cores" {
-		runtime.GOMAXPROCS(cores.GetCount())
+	endFill()
+	if strings.Contains(mode, "cores") {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores.GetCount()))
 	}
 	runtime.GC()
 }
