@@ -36,7 +36,8 @@ def get_percentile(first, last, fraction):
 out = [f"{rate:g} {variant} " + " ".join(f"{k.replace('_ms','')}={r[k]:g}" for k in "page_rate page_p50_ms page_p99_ms refused_count page_cpu_ms drain_ms visibility_p99_ms runtime_mb generator_cores send_delay_p99_ms shed_handshake_count storm_cpu_s".split())]
 out.append("mean " + str(list(r["mean_parts_ms"].values())) + " tail " + str(list(r["tail_parts_ms"].values())) + " " + str(r.get("refusals", [""])[0])[:100])
 out.append("p99/0.5s " + " ".join(("|" if t % 5000 == 0 else "") + str(get_percentile(t, t + 500, .99)) for t in range(-5000, 15000, 500)))
-for path in sorted(glob.glob(trace + "/agg-[1-5].log")):
+out.append("over 50/100: " + " ".join("/".join(str(sum(a <= t < b and l > x for t, l in pages)) for x in (50, 100)) for a, b in ((-5000, 0), (0, 3500), (3500, 15000))))
+for path in sorted(glob.glob(trace + "/agg-[24].log")):
     events, start = [], 0
     for line in open(path, errors="replace"):
         if match := re.match(r"EV (\w+) (\d+) (\d+)", line):

@@ -3,6 +3,8 @@ package cores
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -17,3 +19,8 @@ func TraceEvent(name string) func() {
 		}
 	}
 }
+
+var variant = strings.Split(os.Getenv("STORESUM_EARLY_COLLECTION"), "-")
+
+// HasVariant reports whether the experiment's variant includes name.
+func HasVariant(name string) bool { return slices.Contains(variant, name) }

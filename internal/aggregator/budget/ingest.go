@@ -103,7 +103,11 @@ func (b *Budget) acquireIngestPermit(class share.Class, lead time.Duration) (rel
 	arrival := time.Now()
 	_ = b.ingestPermits.acquirePermit(context.Background(), arrival.Add(-lead)) // It fails only if its context ends.
 	start, demand := time.Now(), b.getDemand()
-	b.ingestPermits.setCapacity(b.ledger.CountPermits(demand))
+	permitCount := b.ledger.CountPermits(demand)
+	if cores.HasVariant("p1") && b.CountInteractiveRequests() > 0 {
+		permitCount = 1
+	}
+	b.ingestPermits.setCapacity(permitCount)
 	if start.Sub(arrival) > maxIngestWait && demand.PageDelay > 0 {
 		cores.ReportOverload()
 	}

@@ -81,7 +81,7 @@ const minEarlyCollectionInterval = 2 * time.Second
 // while no store is releasing leaves the rest to the next storm, which then needs no collection.
 func CollectEarly(isNeeded bool) {
 	mode := os.Getenv("STORESUM_EARLY_COLLECTION")
-	if mode == "none" {
+	if cores.HasVariant("none") {
 		return
 	}
 	samples := []metrics.Sample{

@@ -102,14 +102,18 @@ func (c *Coordinator) buildGroup(ctx context.Context, l *revisionState, g *repli
 // followPublications moves every offset of each group to the current snapshots, until ctx ends. That also releases the
 // older snapshots. It has the normal thread priority, because queries wait for its locks.
 func (c *Coordinator) followPublications(ctx context.Context) {
+	interval := maintenanceInterval
+	if cores.HasVariant("follow") {
+		interval /= 5
+	}
 	for advanceTime := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(maintenanceInterval):
+		case <-time.After(interval):
 		}
 		// A read applies the changes that it needs. The others cost less after the peak, in larger batches.
-		if !c.budget.IsAtPeak() || time.Since(advanceTime) > maxFollowInterval {
+		if cores.HasVariant("follow") || !c.budget.IsAtPeak() || time.Since(advanceTime) > maxFollowInterval {
 			c.budget.RunIngest(c.advanceGroups)
 			advanceTime = time.Now()
 		}

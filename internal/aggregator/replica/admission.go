@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/share"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/cores"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -129,7 +130,10 @@ func (q *pushQueue) computeWindowBytes(latency, stepDuration time.Duration) int 
 // getLiveWindowBytes widens the window for a long queue. On busy cores a round of replication takes far longer
 // than on idle ones, whatever its size, so the number of rounds must not grow with the number of stores.
 func getLiveWindowBytes(waitingBytes int) int {
-	const queueDivisor = 16
+	queueDivisor := 16
+	if cores.HasVariant("narrow") {
+		queueDivisor = 64
+	}
 	return min(waitingBytes/queueDivisor, maxWindowBytes)
 }
 

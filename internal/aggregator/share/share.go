@@ -5,7 +5,21 @@
 // See journal/decisions/core-shares.md.
 package share
 
-import "time"
+import (
+	"time"
+
+	"github.com/storesum/storesum/internal/cores"
+)
+
+func init() {
+	if cores.HasVariant("strict") {
+		rules[Live].maxPageDelay, rules[Live].holdFactor = 0, 4
+		rules[Backlog].maxPageDelay = 0
+	}
+	if cores.HasVariant("low") {
+		rules[Live].minShare, rules[Backlog].minShare = 0.15, 0.05
+	}
+}
 
 // Class is a kind of ingest.
 type Class int
