@@ -1,0 +1,49 @@
+// Package reader holds the derived data of the whole chain from which one node answers pages. It follows the confirmed
+// cuts of every shard through frames (package cut). A frame is a list of sections, one for each Part.
+package reader
+
+import (
+	"context"
+
+	"github.com/storesum/storesum/internal/aggregator/cut"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// OwnedCut is a replica's data of one shard at one published cut. It is immutable.
+type OwnedCut struct {
+	Cut    *cut.Cut
+	Layout *layout.Layout
+	// Sums has the gaps of the cut's conflicts. It still has the cells of the cut's unavailable stores.
+	Sums *sums.Snapshot
+}
+
+// Part is one kind of optional derived data, such as the cohorts' sums or the store image. It labels its data of each
+// shard with a cut.ID, and a query uses it only if that is the cut of the answer. Owners serve everything else, so a
+// Part may drop a shard at any time, and load it again through Owners.
+type Part interface {
+	// AppendChanges runs on the sealer, without the node's mutex. An error leaves the Part's section out of the frame.
+	AppendChanges(section []byte, base, next *OwnedCut) ([]byte, error)
+	// StageChanges decodes a section, without the node's mutex. It changes nothing, since the frame may be dropped.
+	StageChanges(shard chain.ShardCode, section []byte) (staged any, byteCount int, err error)
+	// ApplyChanges moves a shard from base to next. It runs under the node's mutex, so it must be quick. staged is nil if
+	// the frame has no section of this Part, as a full frame never has.
+	ApplyChanges(shard chain.ShardCode, base, next cut.ID, staged any)
+	// Pin returns a view of the Part that later frames do not change. It runs under the node's mutex.
+	Pin() any
+	// ServeLoad answers Owners.Load on a replica.
+	ServeLoad(ctx context.Context, cuts []*OwnedCut, request []byte) ([]byte, error)
+	// Maintain loads what the Part lacks, and does its other background work, until ctx ends.
+	Maintain(ctx context.Context, owners Owners)
+	// IsLoaded reports whether pages run at full speed.
+	IsLoaded() bool
+}
+
+// Owners gives one Part access to the replicas.
+type Owners interface {
+	GetLayout() *layout.Layout
+	// Load calls ServeLoad on one replica of shards, which have the same replicas, with the cuts of ids. A Part gets
+	// those from ApplyChanges, and keeps the changes that follow them until the reply has arrived.
+	Load(ctx context.Context, shards []chain.ShardCode, ids []cut.ID, request []byte) ([]byte, error)
+}
