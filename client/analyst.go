@@ -29,7 +29,7 @@ type Analyst struct {
 	requestCount   atomic.Uint64
 	retryLimiter   hedge.Limiter
 	directory      atomic.Pointer[Directory]
-	batchDirectory atomic.Pointer[revisionDirectory]
+	knownParts     atomic.Pointer[knownParts]
 	probeContext   context.Context
 	cancelProbes   context.CancelFunc
 	maxResultBytes int64
@@ -38,7 +38,7 @@ type Analyst struct {
 // NewAnalyst returns a client of the aggregators at addresses, which NewEndpoint describes.
 func NewAnalyst(addresses []string, token string, options ...Option) *Analyst {
 	analyst := &Analyst{retryLimiter: hedge.Limiter{Burst: retryBurst}, maxResultBytes: defaultMaxResultBytes}
-	analyst.batchDirectory.Store(&revisionDirectory{})
+	analyst.knownParts.Store(&knownParts{revisionDirectory: &revisionDirectory{}})
 	analyst.probeContext, analyst.cancelProbes = context.WithCancel(context.Background())
 	for _, address := range addresses {
 		analyst.replicas = append(analyst.replicas, &replica{Endpoint: NewAggregator(address, token, options...)})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/memo"
 )
 
@@ -37,6 +38,12 @@ type Batch struct {
 	entityTag string
 }
 
+// knownParts holds what an Analyst has from earlier replies, and later ones omit. It is immutable.
+type knownParts struct {
+	*revisionDirectory
+	bases versionBases
+}
+
 // revisionDirectory is the Directory of batch replies under one chain revision. It puts every store in shard 0.
 type revisionDirectory struct {
 	*Directory
@@ -53,17 +60,17 @@ func (a *Analyst) QueryBatch(ctx context.Context, queries []Query, previous *Bat
 	if previous != nil {
 		entityTag = previous.entityTag
 	}
-	return sendBatch(ctx, a, queries, entityTag, func(response *http.Response, known *revisionDirectory) (*Batch, error) {
+	return sendBatch(ctx, a, queries, entityTag, func(response *http.Response, known knownParts) (*Batch, error) {
 		batch := &Batch{Timing: parseTiming(response.Header), entityTag: response.Header.Get("ETag")}
 		if response.StatusCode == http.StatusNotModified {
 			batch.Results, batch.Errors, batch.IsUnchanged = previous.Results, previous.Errors, true
 			return batch, nil
 		}
-		directory, err := batch.readReply(response, known, a.maxResultBytes)
+		used, err := batch.readReply(response, known, a.maxResultBytes)
 		if err != nil {
 			return nil, err
 		}
-		a.batchDirectory.Store(directory)
+		a.knownParts.Store(&knownParts{used.revisionDirectory, a.knownParts.Load().bases.prependBases(used.bases)})
 		return batch, nil
 	})
 }
@@ -71,15 +78,16 @@ func (a *Analyst) QueryBatch(ctx context.Context, queries []Query, previous *Bat
 // sendBatch sends queries with failover, and passes a 200 or a 304 to readResponse. entityTag may be empty.
 func sendBatch[T any](
 	ctx context.Context, a *Analyst, queries []Query, entityTag string,
-	readResponse func(*http.Response, *revisionDirectory) (*T, error),
+	readResponse func(*http.Response, knownParts) (*T, error),
 ) (*T, error) {
-	known := a.batchDirectory.Load()
+	known := *a.knownParts.Load()
 	body, err := json.Marshal(BatchRequest{Queries: queries, KnownRevision: known.revision})
 	if err != nil {
 		return nil, err
 	}
 	return sendWithFailover(ctx, a, func(ctx context.Context, replica *replica) (*T, error) {
 		header := http.Header{"Accept-Encoding": {"gzip"}, "Content-Type": {"application/json"}}
+		header.Set(model.KnownVersionsHeader, known.bases.formatIDs())
 		if entityTag != "" {
 			header.Set("If-None-Match", entityTag)
 		}
@@ -97,9 +105,7 @@ func sendBatch[T any](
 	})
 }
 
-func (b *Batch) readReply(
-	response *http.Response, known *revisionDirectory, maxResultBytes int64,
-) (_ *revisionDirectory, err error) {
+func (b *Batch) readReply(response *http.Response, known knownParts, maxResultBytes int64) (_ knownParts, err error) {
 	received := &io.LimitedReader{R: response.Body, N: math.MaxInt64} // It only counts.
 	reader := replyReaderPool.Get().(*replyReader)
 	defer reader.release()
@@ -111,7 +117,7 @@ func (b *Batch) readReply(
 		err = readAtMost(&reader.text, body, maxResultBytes)
 	}
 	if err != nil {
-		return nil, err
+		return knownParts{}, err
 	}
 	b.BodyBytes = int(math.MaxInt64 - received.N)
 	return b.decodeReply(reader.text.Bytes(), known)

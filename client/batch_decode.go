@@ -33,10 +33,17 @@ type batchReply struct {
 		}
 		UnverifiedDays []StoreDays `json:"unverified_days"`
 	}
-	PackedStores  []byte   `json:"packed_stores"`
-	PackedCaveats []byte   `json:"packed_caveats"`
-	GapReasons    []string `json:"gap_reasons"`
-	Results       []batchEntry
+	PackedStores   []byte   `json:"packed_stores"`
+	PackedCaveats  []byte   `json:"packed_caveats"`
+	CompactStores  []byte   `json:"compact_stores"`
+	CompactCaveats []byte   `json:"compact_caveats"`
+	VersionBaseID  string   `json:"version_base_id"`
+	VersionBase    []byte   `json:"version_base"`
+	GapReasons     []string `json:"gap_reasons"`
+	Results        []batchEntry
+
+	// base is that of VersionBaseID, or nil.
+	base *versionBase
 }
 
 type batchEntry struct {
@@ -151,19 +158,23 @@ func (o *orderedObject[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return err
 }
 
-// decodeReply sets Results and Errors, and returns the directory that they use.
-func (b *Batch) decodeReply(text []byte, directory *revisionDirectory) (*revisionDirectory, error) {
+// decodeReply sets Results and Errors, and returns the directory and the base that they use.
+func (b *Batch) decodeReply(text []byte, known knownParts) (knownParts, error) {
+	directory := known.revisionDirectory
 	var reply batchReply
 	// An aggregator repeats no name, and checking that takes a set for each object.
 	err := json.Unmarshal(text, &reply, json.MatchCaseInsensitiveNames(true), jsontext.AllowDuplicateNames(true))
 	if err != nil {
-		return nil, err
+		return knownParts{}, err
 	}
 	if ids := reply.StoreIDs; ids != nil {
 		directory = &revisionDirectory{Directory: NewDirectory(ids, make([]uint32, len(ids))), revision: reply.ChainRevision}
 	}
 	if directory.Directory == nil || directory.revision != reply.ChainRevision {
-		return nil, fmt.Errorf("the reply lacks the store_ids of chain revision %d", reply.ChainRevision)
+		return knownParts{}, fmt.Errorf("the reply lacks the store_ids of chain revision %d", reply.ChainRevision)
+	}
+	if err := reply.expandCompactMembers(known.bases, len(directory.GetStoreIDs())); err != nil {
+		return knownParts{}, err
 	}
 	decodeShared, decodeColumns := reply.decodeShared, (*batchEntry).decodeColumns
 	if reply.PackedStores != nil {
@@ -171,7 +182,7 @@ func (b *Batch) decodeReply(text []byte, directory *revisionDirectory) (*revisio
 	}
 	shared, err := decodeShared(directory)
 	if err != nil {
-		return nil, err
+		return knownParts{}, err
 	}
 	shared.ChainRevision, shared.Directory = reply.ChainRevision, directory.Directory
 	b.Results, b.Errors = make([]*Result, len(reply.Results)), make([]*Error, len(reply.Results))
@@ -183,10 +194,14 @@ func (b *Batch) decodeReply(text []byte, directory *revisionDirectory) (*revisio
 		}
 		b.Results[index] = entry.newResult(shared)
 		if err := decodeColumns(&entry, b.Results[index]); err != nil {
-			return nil, err
+			return knownParts{}, err
 		}
 	}
-	return directory, nil
+	used := knownParts{revisionDirectory: directory}
+	if reply.base != nil {
+		used.bases = versionBases{reply.base}
+	}
+	return used, nil
 }
 
 // decodeShared returns the part of a Result that all queries share.

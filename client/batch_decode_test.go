@@ -49,7 +49,7 @@ func BenchmarkReadBatch(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				response := &http.Response{Header: header, Body: io.NopCloser(bytes.NewReader(body))}
-				if _, err := new(Batch).readReply(response, known, defaultMaxResultBytes); err != nil {
+				if _, err := new(Batch).readReply(response, knownParts{revisionDirectory: known}, defaultMaxResultBytes); err != nil {
 					b.Fatal(err)
 				}
 			}
@@ -76,7 +76,7 @@ func TestInvalidCodeRangesAreRefused(t *testing.T) {
 	for ranges, isValid := range map[string]bool{
 		`[[0,0],[2,2]]`: true, `[[0,3]]`: false, `[[-1,0]]`: false, `[[1,0]]`: false, `[[0,1],[1,2]]`: false, `[[0]]`: false,
 	} {
-		_, err := new(Batch).decodeReply(fmt.Appendf(nil, format, ranges), &revisionDirectory{})
+		_, err := new(Batch).decodeReply(fmt.Appendf(nil, format, ranges), knownParts{revisionDirectory: &revisionDirectory{}})
 		if (err == nil) != isValid {
 			t.Errorf("ranges %s: error = %v, expected validity %t", ranges, err, isValid)
 		}

@@ -17,14 +17,14 @@ type EncodedBatch struct {
 
 	body            []byte
 	contentEncoding string
-	directory       *revisionDirectory
+	known           knownParts
 	maxResultBytes  int64
 }
 
 // FetchBatch is QueryBatch without decoding. entityTag is empty, or that of an earlier reply to the same queries.
-// Only QueryBatch learns a revision's store ids, so call that once first, or every reply repeats them.
+// Only QueryBatch learns store ids and lists of versions, so call that first, or every reply has them whole.
 func (a *Analyst) FetchBatch(ctx context.Context, queries []Query, entityTag string) (*EncodedBatch, error) {
-	readResponse := func(response *http.Response, known *revisionDirectory) (*EncodedBatch, error) {
+	readResponse := func(response *http.Response, known knownParts) (*EncodedBatch, error) {
 		reader := replyReaderPool.Get().(*replyReader)
 		defer reader.release()
 		if err := readAtMost(&reader.text, response.Body, a.maxResultBytes); err != nil {
@@ -33,7 +33,7 @@ func (a *Analyst) FetchBatch(ctx context.Context, queries []Query, entityTag str
 		return &EncodedBatch{
 			IsUnchanged: response.StatusCode == http.StatusNotModified, EntityTag: response.Header.Get("ETag"),
 			Timing: parseTiming(response.Header), body: bytes.Clone(reader.text.Bytes()),
-			contentEncoding: response.Header.Get("Content-Encoding"), directory: known, maxResultBytes: a.maxResultBytes,
+			contentEncoding: response.Header.Get("Content-Encoding"), known: known, maxResultBytes: a.maxResultBytes,
 		}, nil
 	}
 	return sendBatch(ctx, a, queries, entityTag, readResponse)
@@ -45,7 +45,7 @@ func (e *EncodedBatch) Decode() (*Batch, error) {
 	response := &http.Response{
 		Header: http.Header{"Content-Encoding": {e.contentEncoding}}, Body: io.NopCloser(bytes.NewReader(e.body)),
 	}
-	if _, err := batch.readReply(response, e.directory, e.maxResultBytes); err != nil {
+	if _, err := batch.readReply(response, e.known, e.maxResultBytes); err != nil {
 		return nil, err
 	}
 	return batch, nil

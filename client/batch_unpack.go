@@ -32,7 +32,15 @@ func (r *batchReply) unpackShared(directory *revisionDirectory) (Result, error) 
 	defer versionBufferPool.Put(pooled)
 	*pooled = slices.Grow((*pooled)[:0], len(storeIDs))
 	versions := (*pooled)[:min(stores.Count(), len(storeIDs))] // Only a malformed set has more stores.
-	d.ReadIntegers(versions, nil)
+	if r.base == nil || d.Err() != nil {
+		d.ReadIntegers(versions, nil)
+	} else {
+		versions = versions[:0]
+		for code := range stores.IterateCodes() {
+			versions = append(versions, r.base.versions[code])
+		}
+		d.ReadIncreases(versions)
+	}
 	c.BehindSince = append(c.BehindSince, make([]int64, c.Behind.Count())...)
 	d.ReadIntegers(c.BehindSince, nil)
 	list := directory.getGapList(d.ReadFixed(d.Len()), r.GapReasons)
@@ -43,9 +51,7 @@ func (r *batchReply) unpackShared(directory *revisionDirectory) (Result, error) 
 	if r.PackedCaveats != nil {
 		d = encoding.NewDecoder(r.PackedCaveats)
 		for _, set := range c.IterateCaveatSets() {
-			if set != &c.Overdue || d.Len() > 0 { // An aggregator of 0.5.0 omits it.
-				*set = unpackStoreSet(&d, len(storeIDs))
-			}
+			*set = unpackStoreSet(&d, len(storeIDs))
 		}
 		if d.Err() != nil {
 			return Result{}, fmt.Errorf("packed_caveats is malformed: %w", d.Err())

@@ -178,8 +178,10 @@ type PackedResultReply = Omit<ResultReply, 'dimensions' | 'measures' | 'total' |
 };
 
 type PackedBatchReply = Pick<BatchReply, 'chain_revision' | 'store_ids'> & {
-  packed_stores: string;
-  packed_caveats?: string;
+  compact_stores: string;
+  compact_caveats?: string;
+  version_base_id?: string;
+  version_base?: string;
   coverage?: Pick<BatchReply['coverage'], 'unverified_days'>;
   gap_reasons: string[];
   results: (PackedResultReply | ResultReply)[];

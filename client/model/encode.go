@@ -22,6 +22,8 @@ const (
 	SlowHeader = "Storesum-Slow"
 	// LoadHeader is the number of other requests and sub-queries that the aggregator had in progress when a query arrived.
 	LoadHeader = "Storesum-Load"
+	// KnownVersionsHeader names the lists of versions that the sender of a packed batch has, or is "none".
+	KnownVersionsHeader = "Storesum-Known-Versions"
 
 	binaryMagicV4, binaryMagic, binaryMagicV2 = "SSR\x04", "SSR\x03", "SSR\x02"
 )

@@ -2,6 +2,7 @@
 
 import { useLayoutEffect, useState } from 'preact/hooks';
 import { PAGE_URL, raceAggregators, rotateAggregators } from './failover.js';
+import { formatKnownVersions } from './packed.js';
 
 const TOKEN_KEY = 'storesum.token';
 const DEFAULT_MAX_SILENCE_MS = 10_000;
@@ -47,6 +48,7 @@ function prepareRequest({ path, body, entityTag }) {
   // Encoding leaves a real token unchanged, and keeps pasted non-ASCII text from making fetch throw.
   const headers = new Headers({ Authorization: `Bearer ${encodeURI(getToken())}`, 'Content-Type': 'application/json' });
   if (entityTag) headers.set('If-None-Match', entityTag);
+  if (path.endsWith('format=packed')) headers.set('Storesum-Known-Versions', formatKnownVersions());
   return async (baseURL, signal, onProgress) => {
     const progressStream = new TransformStream({
       transform(chunk, controller) {

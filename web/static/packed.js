@@ -9,17 +9,40 @@ const CAVEAT_SETS = [
   'not_like_for_like',
   'uncompared_2',
   'not_like_for_like_2',
+  'overdue',
 ];
 
 /** @typedef {(number | null)[]} Integers */
+
+/** The page names the first NAMED_BASE_COUNT bases, and keeps more for the replies that are under way. */
+const NAMED_BASE_COUNT = 8;
+const KEPT_BASE_COUNT = 16;
+
+/** @type {{ id: string, versions: Integers }[]} The last used base is first. */
+let versionBases = [];
+
+/** Returns the value of the header Storesum-Known-Versions. */
+export const formatKnownVersions = () =>
+  versionBases
+    .slice(0, NAMED_BASE_COUNT)
+    .map(({ id }) => id)
+    .join() || 'none';
+
+/** @param {string} base64 */
+function decodeBase64(base64) {
+  const text = atob(base64);
+  const bytes = new Uint8Array(text.length);
+  for (let index = 0; index < text.length; index++) bytes[index] = text.charCodeAt(index);
+  return bytes;
+}
 
 /** Reads the fields of one member. */
 class Reader {
   offset = 0;
 
-  /** @param {string} base64 */
-  constructor(base64) {
-    this.bytes = atob(base64);
+  /** @param {string | Uint8Array} content The bytes, or their base64. */
+  constructor(content) {
+    this.bytes = typeof content === 'string' ? decodeBase64(content) : content;
   }
 
   hasMore() {
@@ -28,7 +51,7 @@ class Reader {
 
   readByte() {
     if (!this.hasMore()) throw new Error('A packed member of the reply is truncated.');
-    return this.bytes.charCodeAt(this.offset++);
+    return this.bytes[this.offset++];
   }
 
   readUvarint() {
@@ -62,6 +85,46 @@ class Reader {
       runLength = Math.max(0, code - 2);
     }
     return values;
+  }
+
+  /** @param {number[]} values The bases, which become the values. */
+  readIncreases(values) {
+    for (let bit = 0, planeCount = this.readUvarint(); bit < planeCount; bit++) {
+      for (let index = 0, byte = 0; index < values.length; index++) {
+        byte = index % 8 === 0 ? this.readByte() : byte >> 1;
+        values[index] += (byte & 1) << bit;
+      }
+    }
+    for (let count = this.readUvarint(), index = -1; count > 0; count--) {
+      index += this.readUvarint() + 1;
+      values[index] = this.readUvarint();
+    }
+    return values;
+  }
+
+  /** @param {number} byteCount */
+  readLittleEndian(byteCount) {
+    let value = 0;
+    for (let index = 0; index < byteCount; index++) value += this.readByte() * 256 ** index;
+    return value;
+  }
+
+  /** Returns a Reader of the Snappy block that is the whole member. */
+  decompress() {
+    const output = new Uint8Array(this.readUvarint());
+    for (let offset = 0; offset < output.length;) {
+      const tag = this.readByte();
+      const [kind, size] = [tag & 3, tag >> 2];
+      if (kind === 0) {
+        const end = offset + 1 + (size < 60 ? size : this.readLittleEndian(size - 59));
+        while (offset < end) output[offset++] = this.readByte();
+        continue;
+      }
+      const end = offset + (kind === 1 ? 4 + (size & 7) : size + 1);
+      const distance = kind === 1 ? 256 * (tag >> 5) + this.readByte() : this.readLittleEndian(2 * kind - 2);
+      for (; offset < end; offset++) output[offset] = output[offset - distance];
+    }
+    return new Reader(output);
   }
 
   readStoreSet() {
@@ -130,40 +193,42 @@ function unpackResult({ packed_dimensions, packed_measures, ...scalars }) {
 }
 
 /**
- * An aggregator that lacks format=packed sends the plain form, which is returned as it is.
- * @type {(reply: BatchReply | PackedBatchReply) => BatchReply}
+ * Returns the versions of a base by store code. text is absent if the request has named the base.
+ * @type {(id: string, text?: string) => Integers}
  */
+function loadVersionBase(id, text) {
+  const reader = text && new Reader(text);
+  const base = reader
+    ? { id, versions: reader.readIntegers(reader.readUvarint()) }
+    : versionBases.find((known) => known.id === id);
+  if (!base) throw new Error('The reply refers to a list of versions that the page no longer has.');
+  versionBases = [base, ...versionBases.filter((known) => known.id !== id)].slice(0, KEPT_BASE_COUNT);
+  return base.versions;
+}
+
+/** @type {(reply: PackedBatchReply) => BatchReply} */
 export function unpackBatch(reply) {
-  if (!('packed_stores' in reply)) return reply;
-  const { packed_stores, packed_caveats, coverage, gap_reasons, results, ...chain } = reply;
-  const reader = new Reader(packed_stores);
+  const { compact_stores, compact_caveats, version_base_id, version_base, coverage, gap_reasons, results, ...chain } =
+    reply;
+  const reader = new Reader(compact_stores).decompress();
   const [stores, behind, withholding, posted_late, unavailable] = Array.from({ length: 5 }, () =>
     reader.readStoreSet(),
   );
-  const versions = reader.readIntegers(countStores(stores)).map(Number);
+  const base = version_base_id && loadVersionBase(version_base_id, version_base);
+  const versions = base
+    ? reader.readIncreases(stores.flatMap(([first, last]) => base.slice(first, last + 1)).map(Number))
+    : reader.readIntegers(countStores(stores)).map(Number);
   const behind_since = reader
     .readIntegers(countStores(behind))
     .map((seconds) => (seconds ? new Date(seconds * 1000).toISOString().replace('.000', '') : null));
-  const caveatReader = new Reader(packed_caveats ?? '');
-  const caveats = packed_caveats && Object.fromEntries(CAVEAT_SETS.map((name) => [name, caveatReader.readStoreSet()]));
-  // An aggregator of 0.5.0 omits the last set.
-  const overdue = caveatReader.hasMore() ? { overdue: caveatReader.readStoreSet() } : {};
+  const caveatReader = compact_caveats && new Reader(compact_caveats).decompress();
+  const caveats = caveatReader && Object.fromEntries(CAVEAT_SETS.map((name) => [name, caveatReader.readStoreSet()]));
   const gaps = readGaps(reader, gap_reasons);
   return {
     ...chain,
     stores,
     versions,
-    coverage: {
-      ...coverage,
-      ...caveats,
-      ...overdue,
-      behind,
-      behind_since,
-      withholding,
-      posted_late,
-      unavailable,
-      gaps,
-    },
+    coverage: { ...coverage, ...caveats, behind, behind_since, withholding, posted_late, unavailable, gaps },
     results: results.map((result) => ('packed_measures' in result ? unpackResult(result) : result)),
   };
 }

@@ -128,6 +128,7 @@ paths:
           description: With packed, the reply has the members of docs/internals/formats/batch.md in place of those described here.
           schema: {type: string, enum: [json, packed], default: json}
         - {name: If-None-Match, in: header, description: The ETag of an earlier reply., schema: {type: string}}
+        - {name: Storesum-Known-Versions, in: header, description: "With packed, the ids of earlier lists of versions, or none.", schema: {type: string}}
       requestBody:
         required: true
         description: At most 8 MiB.

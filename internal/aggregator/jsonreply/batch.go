@@ -18,6 +18,8 @@ type BatchOptions struct {
 	// KnownRevision omits the store ids if it is the batch's chain revision.
 	KnownRevision uint64
 	IsPacked      bool
+	// KnownVersions selects the compact members of a packed reply. It may be nil.
+	KnownVersions *KnownVersions
 }
 
 // WriteBatch writes the response body of POST /v1/batch.
@@ -31,7 +33,7 @@ func WriteBatch(writer io.Writer, batch *query.Batch, options BatchOptions) erro
 		buffer = appendStrings(append(buffer, `,"store_ids":`...), stream, batch.Directory.GetStoreIDs())
 	}
 	if options.IsPacked {
-		buffer = packed.appendStores(buffer, batch)
+		buffer = packed.appendStores(buffer, batch, options.KnownVersions)
 	} else {
 		buffer = appendStores(buffer, batch)
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/textstream"
@@ -27,15 +29,18 @@ type packedEncoder struct {
 	stream *textstream.Stream
 	// scratch holds the bytes of one member before base64.
 	scratch []byte
-	codes   []int64
+	// The others are buffers.
+	compressed []byte
+	codes      []int64
+	versions   []uint64
 }
 
 var packedEncoderPool = sync.Pool{New: func() any { return new(packedEncoder) }}
 
 func (e *packedEncoder) release() {
-	const maxPooledBytes = 1 << 20
+	const maxPooledBytes = 4 << 20
 	e.stream, e.scratch = nil, e.scratch[:0]
-	if cap(e.scratch)+8*cap(e.codes) <= maxPooledBytes {
+	if cap(e.scratch)+cap(e.compressed)+8*cap(e.codes)+8*cap(e.versions) <= maxPooledBytes {
 		packedEncoderPool.Put(e)
 	}
 }
@@ -50,12 +55,29 @@ func (e *packedEncoder) appendScratch(buffer []byte) []byte {
 	return append(buffer, '"')
 }
 
-func (e *packedEncoder) appendStores(buffer []byte, batch *query.Batch) []byte {
+// appendSets appends scratch as the member packed_NAME or, for a client that names its bases, as compact_NAME. Sets of
+// stores are mostly runs and copies of each other, which Snappy removes ten times as fast as base64 and gzip do.
+func (e *packedEncoder) appendSets(buffer []byte, name string, isCompact bool) []byte {
+	prefix := `,"packed_`
+	if isCompact {
+		prefix = `,"compact_`
+		e.scratch, e.compressed = s2.EncodeSnappy(e.compressed[:cap(e.compressed)], e.scratch), e.scratch
+	}
+	return e.appendScratch(append(append(append(buffer, prefix...), name...), `":`...))
+}
+
+func (e *packedEncoder) appendStores(buffer []byte, batch *query.Batch, known *KnownVersions) []byte {
 	sets := []model.StoreSet{batch.Stores, batch.Behind, batch.Withholding, batch.PostedLate, batch.Unavailable}
 	for _, stores := range sets {
 		e.addStoreSet(stores)
 	}
-	e.scratch = encoding.AppendIntegers(encoding.AppendIntegers(e.scratch, batch.Versions, nil), batch.BehindSince, nil)
+	if base := e.addVersions(batch, known); base != nil {
+		buffer = appendString(append(buffer, `,"version_base_id":`...), base.id)
+		if !known.hasBase(base) {
+			buffer = append(e.stream.FlushIfFull(append(append(buffer, `,"version_base":"`...), base.text...)), '"')
+		}
+	}
+	e.scratch = encoding.AppendIntegers(e.scratch, batch.BehindSince, nil)
 	var reasons []string
 	var previousDay int64
 	for _, group := range batch.Gaps {
@@ -69,9 +91,9 @@ func (e *packedEncoder) appendStores(buffer []byte, batch *query.Batch) []byte {
 		}
 		e.scratch, previousDay = group.AppendPackedStores(e.scratch), first
 	}
-	buffer = e.appendScratch(append(buffer, `,"packed_stores":`...))
+	buffer = e.appendSets(buffer, "stores", known != nil)
 	buffer = appendStrings(append(buffer, `,"gap_reasons":`...), e.stream, reasons)
-	return e.appendCaveats(buffer, &batch.Caveats)
+	return e.appendCaveats(buffer, &batch.Caveats, known != nil)
 }
 
 func (e *packedEncoder) addStoreSet(stores model.StoreSet) {
@@ -82,7 +104,7 @@ func (e *packedEncoder) addStoreSet(stores model.StoreSet) {
 }
 
 // appendCaveats appends nothing if caveats names no store.
-func (e *packedEncoder) appendCaveats(buffer []byte, caveats *model.Caveats) []byte {
+func (e *packedEncoder) appendCaveats(buffer []byte, caveats *model.Caveats, isCompact bool) []byte {
 	wordCount := 0
 	for _, stores := range caveats.IterateCaveatSets() {
 		e.addStoreSet(*stores)
@@ -92,7 +114,7 @@ func (e *packedEncoder) appendCaveats(buffer []byte, caveats *model.Caveats) []b
 		e.scratch = e.scratch[:0]
 		return buffer
 	}
-	buffer = append(e.appendScratch(append(buffer, `,"packed_caveats":`...)), `,"coverage":{`...)
+	buffer = append(e.appendSets(buffer, "caveats", isCompact), `,"coverage":{`...)
 	return closeList(appendUnverifiedDays(buffer, caveats), '}')
 }
 

@@ -136,7 +136,37 @@ func TestClientRefusesMalformedPackedBatch(t *testing.T) {
 	}
 }
 
+func encodeCompactBatch(t *testing.T, batch *query.Batch) []byte {
+	t.Helper()
+	var body bytes.Buffer
+	known := &jsonreply.KnownVersions{IDs: "none", Bases: new(jsonreply.VersionBases)}
+	if err := jsonreply.WriteBatch(&body, batch, jsonreply.BatchOptions{IsPacked: true, KnownVersions: known}); err != nil {
+		t.Fatal(err)
+	}
+	return body.Bytes()
+}
+
+// Snappy's output can differ between processors, so the file is decoded and not compared.
+func TestClientDecodesTheCompactGoldenFile(t *testing.T) {
+	batch := buildBatch(530, 2)
+	body, _ := os.ReadFile("testdata/batch_compact.json")
+	actual, err := decodeWithClient(t, body)
+	expected, _ := decodeWithClient(t, encodeBatch(t, batch, true))
+	if err != nil || parseBaseID(body) == "" || !reflect.DeepEqual(actual.Results, expected.Results) {
+		t.Errorf("error %v, or the format has changed to\n%s", err, encodeCompactBatch(t, batch))
+	}
+}
+
 func TestDashboardUnpacksToThePlainBatch(t *testing.T) {
+	for _, storeCount := range []int{200, 40_000} {
+		batch := buildBatch(storeCount, 500)
+		checkDashboardUnpacks(t, [2]json.RawMessage{encodeCompactBatch(t, batch), encodeBatch(t, batch, false)})
+	}
+}
+
+// checkDashboardUnpacks passes each pair of a packed and a plain reply to one page.
+func checkDashboardUnpacks(t *testing.T, replies ...[2]json.RawMessage) {
+	t.Helper()
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("node is not installed")
 	}
@@ -144,13 +174,13 @@ func TestDashboardUnpacksToThePlainBatch(t *testing.T) {
 		import { deepStrictEqual } from 'node:assert';
 		import { json } from 'node:stream/consumers';
 		import { unpackBatch } from './static/packed.js';
-		const [packed, plain] = await json(process.stdin);
-		for (const { dimensions = {} } of plain.results) {
-			for (const name in dimensions) dimensions[name] = dimensions[name].map((label) => label?.toString() ?? null);
-		}
-		deepStrictEqual(unpackBatch(packed), plain);`
-	batch := buildBatch(200, 500)
-	input, _ := json.Marshal([]json.RawMessage{encodeBatch(t, batch, true), encodeBatch(t, batch, false)})
+		for (const [packed, plain] of await json(process.stdin)) {
+			for (const { dimensions = {} } of plain.results) {
+				for (const name in dimensions) dimensions[name] = dimensions[name].map((label) => label?.toString() ?? null);
+			}
+			deepStrictEqual(unpackBatch(packed), plain);
+		}`
+	input, _ := json.Marshal(replies)
 	command := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", script)
 	command.Dir, command.Stdin = "../../../web", bytes.NewReader(input)
 	if output, err := command.CombinedOutput(); err != nil {

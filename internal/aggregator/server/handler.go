@@ -15,6 +15,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/changes"
 	"github.com/storesum/storesum/internal/aggregator/fleet"
+	"github.com/storesum/storesum/internal/aggregator/jsonreply"
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/register"
 	"github.com/storesum/storesum/internal/aggregator/replica"
@@ -73,6 +74,7 @@ type handler struct {
 	metrics *queryMetrics
 	// decodedLists is the cache of decodeSharedList.
 	decodedLists memo.Cache[[]string]
+	versionBases jsonreply.VersionBases
 }
 
 type route struct {
@@ -163,7 +165,8 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 }
 
 func servePreflight(writer http.ResponseWriter, _ *http.Request) {
-	writer.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-None-Match")
+	writer.Header().Set("Access-Control-Allow-Headers",
+		"Authorization, Content-Type, If-None-Match, "+model.KnownVersionsHeader)
 	// The page probes a node with an OPTIONS request of its own, whose preflight also serves its later queries.
 	writer.Header().Set("Access-Control-Allow-Methods", "OPTIONS")
 	writer.Header().Set("Access-Control-Max-Age", "7200")

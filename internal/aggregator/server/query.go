@@ -181,6 +181,9 @@ func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
 	defer batch.Release()
 	content := reply{mediaType: jsonMediaType, timing: batch.Timing, encode: func(writer io.Writer) error {
 		options := jsonreply.BatchOptions{KnownRevision: request.KnownRevision, IsPacked: format == packedFormat}
+		if ids := e.request.Header.Get(model.KnownVersionsHeader); ids != "" {
+			options.KnownVersions = &jsonreply.KnownVersions{IDs: ids, Bases: &h.versionBases, Now: time.Now()}
+		}
 		return jsonreply.WriteBatch(writer, batch, options)
 	}}
 	if batch.IsUnchanged {
