@@ -178,7 +178,9 @@ type PackedResultReply = Omit<ResultReply, 'dimensions' | 'measures' | 'total' |
 };
 
 type PackedBatchReply = Pick<BatchReply, 'chain_revision' | 'store_ids'> & {
-  compact_stores: string;
+  packed_stores?: string;
+  packed_caveats?: string;
+  compact_stores?: string;
   compact_caveats?: string;
   version_base_id?: string;
   version_base?: string;

@@ -206,11 +206,16 @@ function loadVersionBase(id, text) {
   return base.versions;
 }
 
+/**
+ * The reply has the packed member if a proxy has removed Storesum-Known-Versions.
+ * @type {(compact?: string, packed?: string) => Reader}
+ */
+const openMember = (compact, packed) => (compact ? new Reader(compact).decompress() : new Reader(packed ?? ''));
+
 /** @type {(reply: PackedBatchReply) => BatchReply} */
-export function unpackBatch(reply) {
-  const { compact_stores, compact_caveats, version_base_id, version_base, coverage, gap_reasons, results, ...chain } =
-    reply;
-  const reader = new Reader(compact_stores).decompress();
+export function unpackBatch({ compact_stores, packed_stores, compact_caveats, packed_caveats, ...reply }) {
+  const { version_base_id, version_base, coverage, gap_reasons, results, ...chain } = reply;
+  const reader = openMember(compact_stores, packed_stores);
   const [stores, behind, withholding, posted_late, unavailable] = Array.from({ length: 5 }, () =>
     reader.readStoreSet(),
   );
@@ -221,8 +226,9 @@ export function unpackBatch(reply) {
   const behind_since = reader
     .readIntegers(countStores(behind))
     .map((seconds) => (seconds ? new Date(seconds * 1000).toISOString().replace('.000', '') : null));
-  const caveatReader = compact_caveats && new Reader(compact_caveats).decompress();
-  const caveats = caveatReader && Object.fromEntries(CAVEAT_SETS.map((name) => [name, caveatReader.readStoreSet()]));
+  const caveatReader = openMember(compact_caveats, packed_caveats);
+  const caveatNames = caveatReader.hasMore() ? CAVEAT_SETS : [];
+  const caveats = Object.fromEntries(caveatNames.map((name) => [name, caveatReader.readStoreSet()]));
   const gaps = readGaps(reader, gap_reasons);
   return {
     ...chain,

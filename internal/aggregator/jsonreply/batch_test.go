@@ -99,26 +99,50 @@ func TestClientDecodesTheCaveatsOfABatch(t *testing.T) {
 	}
 }
 
-func TestClientDecodesPackedAndPlainBatchAlike(t *testing.T) {
+// describeResult lists what a batch carries of a result, with each row's labels in place of their codes.
+func describeResult(result *model.Result) string {
+	text := fmt.Sprint(result.Status, result.IsExact, result.From, result.To, result.RowCount, result.Measures)
+	for _, column := range result.Dimensions {
+		labels := make([]*string, len(column.Codes))
+		for index, code := range column.Codes {
+			if code != model.NullCode {
+				labels[index] = &column.Labels[code]
+			}
+		}
+		encoded, _ := json.Marshal(labels)
+		text += column.Name + string(encoded)
+	}
+	return text
+}
+
+func TestClientDecodesEveryPartOfABatch(t *testing.T) {
 	for _, rowCount := range []int{0, 1, 7, 40_000} {
 		batch := buildBatch(200, rowCount)
-		plain, plainError := decodeWithClient(t, encodeBatch(t, batch, false))
-		packed, packedError := decodeWithClient(t, encodeBatch(t, batch, true))
-		if plainError != nil || packedError != nil {
-			t.Fatal(plainError, packedError)
-		}
-		for _, index := range []int{0, 2} {
-			expected, actual := plain.Results[index], packed.Results[index]
-			if !reflect.DeepEqual(actual.Directory, expected.Directory) {
-				t.Errorf("%d rows: the directories differ", rowCount)
-			}
-			actual.Directory = expected.Directory
-			if fmt.Sprint(*actual) != fmt.Sprint(*expected) {
-				t.Errorf("%d rows: result %d is\n%.2000v, expected\n%.2000v", rowCount, index, *actual, *expected)
+		var expectedGaps []model.Gap
+		for code, id := range batch.Directory.GetStoreIDs() {
+			for _, group := range batch.Gaps {
+				if slices.Contains(group.Stores, uint32(code)) {
+					expectedGaps = append(expectedGaps, model.Gap{Store: id, From: group.From, To: group.To, Reason: group.Reason})
+				}
 			}
 		}
-		if !reflect.DeepEqual(packed.Errors, plain.Errors) {
-			t.Errorf("errors = %v, expected %v", packed.Errors, plain.Errors)
+		for _, body := range [][]byte{encodeBatch(t, batch, true), encodeCompactBatch(t, batch)} {
+			decoded, err := decodeWithClient(t, body)
+			if err != nil || decoded.Errors[1].Message != "from is missing" {
+				t.Fatalf("%d rows: error %v, or the second query lacks its own", rowCount, err)
+			}
+			for _, index := range []int{0, 2} {
+				actual, expected := describeResult(decoded.Results[index]), describeResult(batch.Results[index])
+				if actual != expected {
+					t.Errorf("%d rows: result %d is\n%.2000s, expected\n%.2000s", rowCount, index, actual, expected)
+				}
+			}
+			c := decoded.Results[0].Coverage
+			actual := fmt.Sprint(c.Behind, c.BehindSince, c.Withholding, c.PostedLate, c.Gaps)
+			expected := fmt.Sprint(batch.Behind, batch.BehindSince, batch.Withholding, batch.PostedLate, expectedGaps)
+			if actual != expected {
+				t.Errorf("%d rows: the coverage is\n%.2000s, expected\n%.2000s", rowCount, actual, expected)
+			}
 		}
 	}
 }
@@ -140,7 +164,8 @@ func encodeCompactBatch(t *testing.T, batch *query.Batch) []byte {
 	t.Helper()
 	var body bytes.Buffer
 	known := &jsonreply.KnownVersions{IDs: "none", Bases: new(jsonreply.VersionBases)}
-	if err := jsonreply.WriteBatch(&body, batch, jsonreply.BatchOptions{IsPacked: true, KnownVersions: known}); err != nil {
+	options := jsonreply.BatchOptions{IsPacked: true, KnownVersions: known}
+	if err := jsonreply.WriteBatch(&body, batch, options); err != nil {
 		t.Fatal(err)
 	}
 	return body.Bytes()
@@ -160,7 +185,9 @@ func TestClientDecodesTheCompactGoldenFile(t *testing.T) {
 func TestDashboardUnpacksToThePlainBatch(t *testing.T) {
 	for _, storeCount := range []int{200, 40_000} {
 		batch := buildBatch(storeCount, 500)
-		checkDashboardUnpacks(t, [2]json.RawMessage{encodeCompactBatch(t, batch), encodeBatch(t, batch, false)})
+		plain := encodeBatch(t, batch, false)
+		checkDashboardUnpacks(t,
+			[2]json.RawMessage{encodeCompactBatch(t, batch), plain}, [2]json.RawMessage{encodeBatch(t, batch, true), plain})
 	}
 }
 
