@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -47,9 +48,11 @@ func (db *DB) cacheOpenDays(maxBytes int64) {
 
 // prefetchUncachedDays starts to read the store's other days that delta changes, all at once.
 func (v *storeSnapshot) prefetchUncachedDays(delta *wire.Delta) {
+	var batch vfs.ReadBatch
 	for _, input := range delta.Blocks {
 		if input.Day < v.snapshot.shard.db.firstCachedDay.Load() {
-			v.snapshot.PrefetchIfUncached(v.storeIndex, cell.Day(input.Day))
+			v.snapshot.AddToBatch(&batch, v.storeIndex, cell.Day(input.Day))
 		}
 	}
+	batch.Start()
 }

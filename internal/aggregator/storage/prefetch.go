@@ -31,9 +31,9 @@ func (s *ShardSnapshot) PrefetchDay(day cell.Day) {
 	}
 }
 
-// PrefetchIfUncached starts to read a store's day from the disk, so that a scan of several does not wait for one page
-// at a time. It skips the days that KeepCached has read, and ignores damage, which the read of the cells reports.
-func (s *ShardSnapshot) PrefetchIfUncached(storeIndex int, day cell.Day) {
+// AddToBatch adds a store's day to batch, so that a scan of several does not wait for one page at a time. It skips the
+// days that KeepCached has read, and ignores damage, which the read of the cells reports.
+func (s *ShardSnapshot) AddToBatch(batch *vfs.ReadBatch, storeIndex int, day cell.Day) {
 	for _, d := range s.listDays(day, day) {
 		for _, segment := range d.segments {
 			if time.Since(processStart) < time.Duration(segment.nextPrefetchTime.Load()) {
@@ -42,7 +42,7 @@ func (s *ShardSnapshot) PrefetchIfUncached(storeIndex int, day cell.Day) {
 			_ = vfs.CatchFault(func() error {
 				_, extent, _, err := segment.readEntry(firstStoreEntry + storeIndex)
 				if extent.end > extent.start {
-					segment.useMapping(func(data []byte) { vfs.Prefetch(data, extent.start, extent.end) })
+					segment.useMapping(func(data []byte) { batch.Add(data[extent.start:extent.end]) })
 				}
 				return err
 			})

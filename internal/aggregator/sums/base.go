@@ -160,8 +160,9 @@ type base struct {
 	// Every read uses these and the first fields of the header, which is large, so they share a few cache lines.
 	sections   [sectionCount]pageArray
 	exceptions atomic.Pointer[[]exceptionIndex]
-	// isCached is set once KeepCached has read the base, and hasUncachedRows while it has no room for its rowsSection.
-	isCached, hasUncachedRows atomic.Bool
+	// isCached is set once KeepCached has read the base, hasUncachedRows while it has no room for its rowsSection, and
+	// isEvictable while it has none for any section of any base.
+	isCached, hasUncachedRows, isEvictable atomic.Bool
 	baseHeader
 	// mapping is the whole file. It is nil if the pages are on the heap, and is unmapped once the base is unreachable.
 	mapping []byte
@@ -197,7 +198,8 @@ func (h *baseHeader) countSectionBytes() (byteCount int) {
 // setSections divides data, which is the file after its header.
 func (b *base) setSections(data []byte) {
 	for index, size := range b.SectionSizes {
-		b.sections[index], data = pageArray{data: data[:size], seed: b.getSeed(section(index))}, data[size:]
+		b.sections[index] = pageArray{data: data[:size], seed: b.getSeed(section(index)), isEvictable: &b.isEvictable}
+		data = data[size:]
 	}
 }
 

@@ -57,6 +57,9 @@ func KeepCached(snapshots []*Snapshot, maxBytes int, isForced bool) (byteCount i
 			isForced = c.section == mainSection && !c.base.isCached.Swap(true) || isForced
 		}
 	}
+	for _, c := range sections {
+		c.base.isEvictable.Store(fittingCount < len(sections))
+	}
 	for index := len(sections) - 1; index >= 0 && isForced; index-- {
 		b := sections[index].base
 		data := b.sections[sections[index].section].data

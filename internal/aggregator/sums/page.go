@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
@@ -41,6 +42,8 @@ type pageArray struct {
 	seed uint32
 	// isTrusted is set if data has never been in a file. Reads then skip the checksums.
 	isTrusted bool
+	// isEvictable is that of the base whose section data is, or nil.
+	isEvictable *atomic.Bool
 }
 
 // findPage returns the unverified bytes of a page, or nil if the directory is damaged.

@@ -79,8 +79,9 @@ func (r *Reader) addCells(day cell.Day, lane int, sign int64) {
 		return
 	}
 	for _, read := range c.reads {
-		r.Cells.PrefetchIfUncached(read.store, day)
+		r.Cells.AddToBatch(&r.batch, read.store, day)
 	}
+	r.readBatch()
 	slices.SortStableFunc(c.reads, compareReads)
 	for index := 0; index < len(c.reads) && r.err == nil; index++ {
 		r.err = errors.Join(r.joinCellScan(c.reads[index], lane).addStoreDay(c.reads[index].store, day), r.checkLimits())

@@ -29,12 +29,10 @@ type pipeline struct {
 
 // pageRequest is a read of one page, by row if row is not nil, and otherwise by column.
 type pageRequest struct {
-	pages  *pageArray
-	period *period
-	index  int
-	sign   int64
-	data   []byte
-	row    *pageRead
+	entryLocation
+	sign int64
+	data []byte
+	row  *pageRead
 	// lanes.first is where the output starts, also for a read by row.
 	lanes laneTargets
 	term  *columnTerm
@@ -67,18 +65,27 @@ func (t *laneTargets) getFirstIndex(lane int) int {
 }
 
 // queuePage returns the request of a page of r.period. The caller completes it before the next call.
-func (r *Reader) queuePage(pages *pageArray, index int, sign int64) *pageRequest {
+func (r *Reader) queuePage(pages *pageArray, index int, sign int64) (request *pageRequest) {
+	if len(r.deferred) > 0 || pages.mayBeUncached() {
+		request = r.deferRequest()
+	} else {
+		request = r.advancePipeline()
+		prefetchLines(pages.data[4*index:][:8])
+	}
+	request.entryLocation, request.sign, request.row = entryLocation{pages, r.period, index}, sign, nil
+	return request
+}
+
+// advancePipeline returns the ring's next element, which the caller completes before the next call.
+func (r *Reader) advancePipeline() *pageRequest {
 	if r.queued-r.located >= stageLength {
 		r.locatePage()
 	}
 	if r.located-r.decoded > stageLength {
 		r.decodePage()
 	}
-	prefetchLines(pages.data[4*index:][:8])
-	request := &r.reads[r.queued%pipelineLength]
-	request.pages, request.period, request.index, request.sign, request.row = pages, r.period, index, sign, nil
 	r.queued++
-	return request
+	return &r.reads[(r.queued-1)%pipelineLength]
 }
 
 func (r *Reader) queueRow(pages *pageArray, firstPage int, plan *readPlan, firstIndex int, sign int64) {
@@ -110,6 +117,9 @@ func (r *Reader) queueColumns(pages *pageArray, firstPages []signedPage, plan *r
 }
 
 func (r *Reader) drainPipeline() {
+	if len(r.deferred) > 0 {
+		r.queueDeferred()
+	}
 	for r.located < r.queued {
 		r.locatePage()
 	}

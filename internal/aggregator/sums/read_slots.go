@@ -83,7 +83,7 @@ func (r *Reader) listHourClasses(dayIndex int) []Bitmap {
 	return r.period.classes
 }
 
-// PrefetchHours starts to read from the disk the cells that reads of days under axis will need. Those take one day at a
+// PrefetchHours reads from the disk the cells that reads of days under axis will need. Those take one day at a
 // time, and would wait for the disk on each.
 func (r *Reader) PrefetchHours(days cell.DayRange, stores Bitmap, columns *ColumnList, axis Axis) {
 	if days.CountDays() == 1 {
@@ -108,10 +108,11 @@ func (r *Reader) PrefetchHours(days cell.DayRange, stores Bitmap, columns *Colum
 			c.findCover(r.listHourClasses(index), r.stores, r.base.DayStores[index])
 			c.added.addAll(c.subtracted)
 			for store := range c.added.IterateStores {
-				r.Cells.PrefetchIfUncached(store, day)
+				r.Cells.AddToBatch(&r.batch, store, day)
 			}
 		}
 	}
+	r.readBatch()
 }
 
 // hasStoreHours reports whether a hoursTable has the read's columns in slots for each store.

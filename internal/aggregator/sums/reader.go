@@ -48,6 +48,7 @@ type Reader struct {
 	err error
 
 	pipeline
+	diskReader
 	bitmaps   bitmapStack
 	storeRows storeRows
 	setHours  setHoursQueue
@@ -73,9 +74,11 @@ func NewReader(checkLimits func() error) *Reader {
 func (r *Reader) Close() {
 	clear(r.tables[:cap(r.tables)])
 	clear(r.storeRows.tables)
+	r.dropDeferred()
 	*r = Reader{
-		pipeline: pipeline{scratch: r.scratch, pageCopy: r.pageCopy},
-		bitmaps:  r.bitmaps, storeRows: r.storeRows, setHours: r.setHours,
+		pipeline:   pipeline{scratch: r.scratch, pageCopy: r.pageCopy},
+		diskReader: diskReader{deferred: r.deferred, batch: r.batch},
+		bitmaps:    r.bitmaps, storeRows: r.storeRows, setHours: r.setHours,
 		cells: r.cells, tables: r.tables, parts: r.parts,
 	}
 	r.cells.reader, r.cells.pending = block.CellReader{}, cellScan{}
@@ -96,6 +99,7 @@ func (r *Reader) setOutput(output *Vector, columns *ColumnList, axis Axis) {
 		r.axis = BySlot
 	}
 	r.decoded, r.located, r.isSumming = r.queued, r.queued, false
+	r.dropDeferred() // A fault can have ended the last read.
 	if r.columns != columns {
 		r.columns, r.plan = columns, nil
 	}

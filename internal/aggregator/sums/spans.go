@@ -135,6 +135,11 @@ func (r *Reader) addSpans(days daySet, sign int64) daySet {
 
 func (r *Reader) addSpanBlocks(firstPage int, stores Bitmap, sign int64) {
 	pages := &r.base.sections[hoursSection]
+	if pages.mayBeUncached() {
+		r.loadEntries(func(yield func(entryLocation) bool) {
+			stores.IterateStores(func(store int) bool { return yield(entryLocation{pages, r.period, firstPage + store}) })
+		})
+	}
 	for store := range stores.IterateStores {
 		if r.err != nil {
 			return
