@@ -30,8 +30,12 @@ type Part interface {
 	// ApplyChanges moves a shard from base to next. It runs under the node's mutex, so it must be quick. staged is nil if
 	// the frame has no section of this Part, as a full frame never has.
 	ApplyChanges(shard chain.ShardCode, base, next cut.ID, staged any)
-	// Pin returns a view of the Part that later frames do not change. It runs under the node's mutex.
+	// Pin returns a view of the Part that later frames do not change, or nil. It runs under the node's mutex, once for
+	// each request.
 	Pin() any
+	// Unpin follows each Pin that returned a view, without the node's mutex. A request that waits for owners or has a
+	// slow client can delay it for up to a minute, so no frame may wait for it.
+	Unpin(view any)
 	// ServeLoad answers Owners.Load on a replica.
 	ServeLoad(ctx context.Context, cuts []*OwnedCut, request []byte) ([]byte, error)
 	// Maintain loads what the Part lacks, and does its other background work, until ctx ends.
