@@ -80,7 +80,8 @@ func (r *shardReader) listRuns(code chain.StoreCode, days cell.DayRange) (runs [
 func (r *shardReader) computeFlags(code chain.StoreCode, scope *layout.Scope) (flags dayFlags, err error) {
 	var result model.Result
 	answers := []coverage.Answer{{Result: &result, Scope: *scope}}
-	err = answers[0].Postings.AddShard(scope, scope.Selection.Shards[0], r.statuses[r.Shard], r.snapshot)
+	answers[0].Postings.AddMarks(scope, scope.Selection.Shards[0], r.statuses[r.Shard])
+	err = answers[0].Postings.AddSpanCells(scope, scope.Selection.Shards[0], r.snapshot)
 	view := r.tracker.NewView(r.statuses, nil)
 	defer view.Release()
 	lists := view.ComputeCoverage(answers, r.Time)

@@ -2,6 +2,7 @@ package changes
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -10,13 +11,15 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/cut"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
 const (
 	// peerFormat starts each request to a peer. It is far from the format versions of sub-queries, which share the call.
 	peerFormat = 0xc1
-	// peerTimeout covers a peer's read barrier, its queue of bulk work, and maxPageDuration.
+	// peerTimeout covers a peer's queue of bulk work, and maxPageDuration.
 	peerTimeout = 10 * time.Second
 )
 
@@ -53,19 +56,23 @@ func (s *Service) WrapPeerHandler(next PeerHandler) PeerHandler {
 	}
 }
 
-// readShard tries the shard's replicas, this node first, until one can read every store. Failing that, it returns the
-// response with the fewest unavailable stores.
+// readShard confirms the shard's cut, and has it read by the first replica that can, this node first.
 func (s *Service) readShard(
 	ctx context.Context, reservation *budget.Reservation, current *revision, request *shardRequest,
-) (best *shardResponse, failure error) {
+) (response *shardResponse, failure error) {
+	cuts, err := s.confirmCuts(ctx, []chain.ShardCode{request.Shard})
+	if err != nil || cuts.Catalog != current.layout.Catalog {
+		return nil, cmp.Or(err, errRevisionChanged)
+	}
+	request.Cut, request.Unavailable = cuts.IDs[request.Shard], cuts.Unavailable
 	replicas := slices.Clone(current.layout.Catalog.Placement.Shards[request.Shard].Replicas)
 	if index := slices.Index(replicas, s.Node.GetID()); index >= 0 {
 		replicas[0], replicas[index] = replicas[index], replicas[0]
 	}
 	for _, nodeID := range replicas {
-		var response *shardResponse
-		var err error
 		switch {
+		case request.Cut == (cut.ID{}):
+			continue
 		case nodeID == s.Node.GetID():
 			response, err = s.readLocalShard(ctx, reservation, current, request)
 		case s.Node.IsPeerResponsive(nodeID):
@@ -73,33 +80,18 @@ func (s *Service) readShard(
 		default:
 			continue
 		}
-		switch {
-		case err != nil:
-			failure = errors.Join(failure, fmt.Errorf("aggregator %s: %w", nodeID, err))
-		case response.countUnavailable() == 0:
+		if err == nil {
 			return response, nil
-		case best == nil || response.countUnavailable() < best.countUnavailable():
-			best = response
 		}
-	}
-	if best != nil {
-		return best, nil
+		failure = errors.Join(failure, fmt.Errorf("aggregator %s: %w", nodeID, err))
 	}
 	if failure != nil {
 		return nil, refusal.New(refusal.Unavailable, "no replica could read the changes of some stores; retry: %v", failure)
 	}
-	// No replica is reachable, which must not hold up the other shards.
-	r := &shardReader{shardRequest: request, revision: current, unavailable: current.layout.Shards[request.Shard].StoreSet}
+	// The shard has no quorum or no reachable replica, which must not hold up the others.
+	request.Unavailable = current.layout.Shards[request.Shard].StoreSet
+	r := &shardReader{shardRequest: request, revision: current}
 	return &r.response, s.runBulk(ctx, reservation, r.readStores)
-}
-
-func (r *shardResponse) countUnavailable() (count int) {
-	for index := range r.Stores {
-		if r.Stores[index].IsUnavailable {
-			count++
-		}
-	}
-	return count
 }
 
 func (s *Service) readRemoteShard(ctx context.Context, nodeID string, request *shardRequest) (*shardResponse, error) {

@@ -4,6 +4,7 @@
 package changes
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -11,8 +12,10 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
+	"github.com/storesum/storesum/internal/aggregator/reader"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/refusal"
@@ -27,13 +30,26 @@ const (
 	maxClockLead = time.Hour
 )
 
+// Node is the part of query.Node that a Service uses.
+type Node interface {
+	GetID() string
+	GetCatalog() *chain.Catalog
+	CallPeer(ctx context.Context, nodeID string, request []byte) ([]byte, error)
+	IsPeerResponsive(nodeID string) bool
+}
+
+// Cuts is a *query.Coordinator, except in tests.
+type Cuts interface {
+	ConfirmCuts(ctx context.Context, shards []chain.ShardCode) (query.ConfirmedCuts, error)
+	AwaitOwnedCut(ctx context.Context, shard chain.ShardCode, id cut.ID) (*reader.OwnedCut, error)
+}
+
 // Service reads pages on one aggregator. It is safe for concurrent use.
 type Service struct {
-	Node    query.Node
+	Node    Node
+	Cuts    Cuts
 	Budget  *budget.Budget
 	GetTime func() time.Time
-	// ListChainStatuses is query.Coordinator.ListChainStatuses.
-	ListChainStatuses func(context.Context) (*chain.Catalog, []*coverage.Status)
 
 	mutex    sync.Mutex
 	revision *revision
@@ -93,8 +109,12 @@ func (s *Service) ReadPage(
 	if targetBytes > 0 {
 		b.request.TargetBytes = min(targetBytes, defaultPageBytes)
 	}
-	catalog, statuses := s.ListChainStatuses(ctx)
-	err := s.runBulk(ctx, reservation, func() (err error) {
+	cuts, err := s.confirmCuts(ctx, listVisibleShards(s.Node.GetCatalog(), scope))
+	if err != nil {
+		return nil, err
+	}
+	catalog := cuts.Catalog
+	err = s.runBulk(ctx, reservation, func() (err error) {
 		b.revision = s.getRevision()
 		if b.layout.Catalog != catalog || catalog.IsDrained(s.Node.GetID()) {
 			return errRevisionChanged
@@ -106,7 +126,7 @@ func (s *Service) ReadPage(
 		if text != "" && b.chainID != catalog.ChainID {
 			return refusal.New(refusal.Invalid, "the cursor belongs to another chain; load this one into an empty destination")
 		}
-		b.startPage(scope, statuses, s.GetTime())
+		b.startPage(scope, cuts.Status.Statuses, s.GetTime())
 		return nil
 	})
 	if err != nil {
@@ -134,6 +154,29 @@ func (s *Service) ReadPage(
 		page.Parts[0] = model.AppendChangesHeader(nil, b.header, storeDayCount)
 		return nil
 	})
+}
+
+func (s *Service) confirmCuts(ctx context.Context, shards []chain.ShardCode) (query.ConfirmedCuts, error) {
+	cuts, err := s.Cuts.ConfirmCuts(ctx, shards)
+	if err != nil {
+		return cuts, cmp.Or(ctx.Err(), errRevisionChanged)
+	}
+	return cuts, nil
+}
+
+// listVisibleShards returns the shards that have a store of scope, ascending.
+func listVisibleShards(catalog *chain.Catalog, scope Scope) (shards []chain.ShardCode) {
+	isVisible := make([]bool, len(catalog.Placement.Shards))
+	for code := range catalog.Stores {
+		store := &catalog.Stores[code]
+		isVisible[store.Shard] = isVisible[store.Shard] || scope.HasStore(store)
+	}
+	for shard := range isVisible {
+		if isVisible[shard] {
+			shards = append(shards, chain.ShardCode(shard))
+		}
+	}
+	return shards
 }
 
 // startPage gives the cursor the current time and stores, and the header what has changed about them.

@@ -10,8 +10,8 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
-	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -25,7 +25,10 @@ var errRevisionChanged = refusal.New(refusal.Unavailable, "the chain revision is
 type shardRequest struct {
 	Revision uint64
 	Shard    chain.ShardCode
-	Time     coverage.ChainTime
+	// Cut is the confirmed one, and Unavailable has the stores that a query would omit.
+	Cut         cut.ID
+	Unavailable model.StoreSet
+	Time        coverage.ChainTime
 	// FirstDay is the day from which a store without data has rows.
 	FirstDay cell.Day
 	// The replica starts no further store after TargetBytes or MaxDuration, and no further day after twice TargetBytes.
@@ -49,13 +52,11 @@ type shardResponse struct {
 type shardReader struct {
 	*shardRequest
 	*revision
-	tracker     *coverage.Tracker
-	snapshot    *storage.ShardSnapshot
-	conflicts   *replica.Conflicts
-	statuses    []*coverage.Status // By shard, with only that of the snapshot.
-	unavailable model.StoreSet
-	expiredEnd  cell.Day
-	response    shardResponse
+	tracker    *coverage.Tracker
+	snapshot   *storage.ShardSnapshot
+	statuses   []*coverage.Status // By shard, with only that of the snapshot.
+	expiredEnd cell.Day
+	response   shardResponse
 	*readBuffers
 }
 
@@ -67,31 +68,22 @@ type readBuffers struct {
 
 var bufferPool = sync.Pool{New: func() any { return &readBuffers{} }}
 
-// readLocalShard has the guarantees of a query: it passes the read barrier, and reads no store that a query could not.
+// readLocalShard has the guarantees of a query, since it reads the cut of request.
 func (s *Service) readLocalShard(
 	ctx context.Context, reservation *budget.Reservation, current *revision, request *shardRequest,
 ) (*shardResponse, error) {
-	catalog := current.layout.Catalog
-	unavailable, err := s.Node.AwaitReadBarrier(ctx, catalog.Placement.Number, []chain.ShardCode{request.Shard})
+	owned, err := s.Cuts.AwaitOwnedCut(ctx, request.Shard, request.Cut)
 	if err != nil {
 		return nil, err
 	}
 	r := &shardReader{
-		shardRequest: request, revision: current, tracker: current.trackers[request.Shard],
-		conflicts: s.Node.GetConflicts(), statuses: make([]*coverage.Status, len(current.trackers)),
+		shardRequest: request, revision: current, tracker: current.trackers[request.Shard], snapshot: owned.Sums.Cells,
+		statuses: make([]*coverage.Status, len(current.trackers)),
 	}
-	for _, code := range unavailable {
-		r.unavailable.Add(code)
-	}
-	for code := range s.Node.GetRestoredStores() {
-		r.unavailable.Add(code)
-	}
-	// A newer revision may have moved the shard away and emptied it after the barrier.
-	r.snapshot = s.Node.GetSnapshot(request.Shard)
-	if s.Node.GetCatalog() != catalog || !current.layout.HasSameStores(request.Shard, r.snapshot) {
+	if s.Node.GetCatalog() != current.layout.Catalog || !current.layout.HasSameStores(request.Shard, r.snapshot) {
 		return nil, errRevisionChanged
 	}
-	r.statuses[r.Shard] = r.tracker.GetLocalStatus(r.Shard, r.snapshot, r.conflicts)
+	r.statuses[r.Shard] = r.tracker.GetStatus(r.Shard, owned.State)
 	r.expiredEnd = r.findExpiredEnd()
 	if err := s.runBulk(ctx, reservation, r.readStores); err != nil {
 		return nil, err
@@ -128,10 +120,9 @@ func (r *shardReader) readStores() error {
 // stateInputs holds everything besides the catalog that a storeState depends on. A summary is immutable, and names one
 // content of its store.
 type stateInputs struct {
-	summary   *wire.Summary
-	conflicts *replica.Conflicts
-	time      coverage.ChainTime
-	firstDay  cell.Day
+	store    coverage.StoreState
+	time     coverage.ChainTime
+	firstDay cell.Day
 	// expiredEnd is that of the shard, and expiryCount that of its snapshot.
 	expiredEnd  cell.Day
 	expiryCount int
@@ -146,8 +137,7 @@ type cachedState struct {
 // readStore appends the changed days of one store, and advances its cursor past them.
 func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFinished bool, err error) {
 	entry := &r.layout.StoreLayouts[code]
-	store.IsUnavailable = r.unavailable.Contains(code) || r.layout.Catalog.Stores[code].IsMissing ||
-		r.snapshot.IsDamaged(int(entry.IndexInShard))
+	store.IsUnavailable = r.Unavailable.Contains(code) || r.snapshot.IsDamaged(int(entry.IndexInShard))
 	if store.IsUnavailable {
 		first, end := max(r.FirstDay, entry.Opened), min(entry.GetDay(r.Time.GetLatest()), entry.Closed)+1
 		r.appendPlaceholders(store.ID, first, store.addEarlierPlaceholders(first))
@@ -155,14 +145,14 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 		return true, nil
 	}
 	inputs := stateInputs{
-		r.snapshot.GetSummary(int(entry.IndexInShard)), r.conflicts, r.Time, r.FirstDay,
+		r.statuses[r.Shard].State.GetStore(int(entry.IndexInShard)), r.Time, r.FirstDay,
 		r.expiredEnd, r.snapshot.GetExpiryCount(),
 	}
 	if cached := r.states[code].Load(); cached != nil && cached.inputs == inputs && len(store.Segments) == 1 &&
 		reflect.DeepEqual(&cached.state, &store.Segments[0].State) {
 		return true, nil
 	}
-	h, err := r.readHistory(code, inputs.summary)
+	h, err := r.readHistory(code, inputs.store.Summary)
 	if err != nil {
 		return false, err
 	}

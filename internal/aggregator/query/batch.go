@@ -52,9 +52,8 @@ func (b *Batch) Release() {
 	}
 }
 
-// batchRun is one attempt to answer a batch, under one chain revision. It takes up to three rounds: a read barrier
-// alone, if the caller has a tag; the independent queries; and the queries with stores_of. Later rounds read the
-// snapshots of earlier ones.
+// batchRun is one attempt to answer a batch, under one chain revision and from one cut of each shard. It takes up to two
+// rounds: the independent queries, and the queries with stores_of.
 type batchRun struct {
 	*Coordinator
 	revision    *revisionState
@@ -67,11 +66,16 @@ type batchRun struct {
 	today       *cell.Day
 	start       time.Time
 	timing      model.Timing
-	// statuses, which is indexed by shard, and unavailable describe the snapshots that the answer comes from.
-	statuses    []reportedStatus
-	unavailable model.StoreSet
-	// view qualifies the answer. setSnapshots sets it.
-	view *coverage.View
+	retries     *retryState
+	// permit is the interactive one that the run holds between two waits, or zero.
+	permit budget.Permit
+	// pinCuts sets cuts, partViews, which is aligned with the Parts, and view, which qualifies the answer.
+	cuts        ConfirmedCuts
+	partViews   [maxPartCount]any
+	view        *coverage.View
+	readerInput scan.ReaderInput
+	// hasEmptyDependent is set if stores_of has left a query without stores.
+	hasAskedOwners, hasEmptyDependent bool
 	// workspace holds the results. It is nil until buildResults needs it.
 	workspace *scan.Workspace
 }
@@ -90,47 +94,49 @@ type batchEntry struct {
 	err            error
 }
 
-func (c *Coordinator) newBatchRun(reservation *budget.Reservation, queries []model.Query) *batchRun {
+func (c *Coordinator) newBatchRun(
+	reservation *budget.Reservation, queries []model.Query, retries *retryState,
+) *batchRun {
 	return &batchRun{
-		Coordinator: c, revision: c.getRevision(), reservation: reservation, queries: queries,
+		Coordinator: c, revision: c.getRevision(), reservation: reservation, queries: queries, retries: retries,
 		entries: make([]batchEntry, len(queries)), now: c.getTime(), start: time.Now(),
 	}
 }
 
-func (c *Coordinator) planBatch(
-	ctx context.Context, reservation *budget.Reservation, queries []model.Query,
-) (*batchRun, error) {
-	r := c.newBatchRun(reservation, queries)
+func (r *batchRun) release() {
+	r.releasePermit()
+	r.unpinParts()
+	if r.view != nil {
+		r.view.Release()
+	}
+}
+
+func (r *batchRun) planQueries(ctx context.Context) error {
 	r.visible, _ = ctx.Value(visibleStoresKey{}).(VisibleStores)
 	refusals, _ := ctx.Value(refusalsKey{}).([]error)
-	return r, r.runWithPermit(ctx, budget.Interactive, func() {
-		for index := range queries {
-			entry := &r.entries[index]
-			entry.digest = scan.ComputeDigest(&queries[index])
-			if index < len(refusals) && refusals[index] != nil {
-				entry.err = refusals[index]
-				continue
-			}
-			entry.query, entry.err = r.revision.planner.ResolveQuery(&queries[index], entry.digest, r.getToday)
-			if entry.err == nil {
-				r.planEntry(entry)
-			}
-			entry.err = cmp.Or(r.checkStoresOf(index), entry.err)
+	if err := r.holdPermit(ctx); err != nil {
+		return err
+	}
+	for index := range r.queries {
+		entry := &r.entries[index]
+		entry.digest = scan.ComputeDigest(&r.queries[index])
+		if index < len(refusals) && refusals[index] != nil {
+			entry.err = refusals[index]
+			continue
 		}
-	})
+		entry.query, entry.err = r.revision.planner.ResolveQuery(&r.queries[index], entry.digest, r.getToday)
+		if entry.err == nil {
+			r.planEntry(entry)
+		}
+		entry.err = cmp.Or(r.checkStoresOf(index), entry.err)
+	}
+	return nil
 }
 
-// readClock returns the chain's time before any snapshot of the batch is fixed, in Unix seconds.
-func (r *batchRun) readClock() int64 {
-	unread := batchRun{Coordinator: r.Coordinator, revision: r.revision, now: r.now, visible: r.visible}
-	unread.statuses = r.revision.indexStatuses(nil)
-	return unread.readChainTime(context.Background()).GetLatest() // It waits for at most statusTimeout.
-}
-
-// getClock returns the result of readClock, which is the same for the whole batch.
+// getClock returns the chain's time in Unix seconds, which is the same for the whole batch.
 func (r *batchRun) getClock() int64 {
 	if r.clock == nil {
-		r.clock = new(r.readClock())
+		r.clock = new(r.getChainTime().GetLatest())
 	}
 	return *r.clock
 }
@@ -143,8 +149,8 @@ func (r *batchRun) getToday() cell.Day {
 	return *r.today
 }
 
-// getOverdueThrough returns querypb.Spec.OverdueThrough for a range that starts on first. The chain's time can cost a
-// round trip, so it is read only if the clock has not reached the range, and so may be slow.
+// getOverdueThrough returns querypb.Spec.OverdueThrough for a range that starts on first. The chain's time counts
+// only if the clock has not reached the range, and so may be slow.
 func (r *batchRun) getOverdueThrough(first cell.Day) int64 {
 	now := r.now
 	if now.Before((first - 1).Time()) {
@@ -179,134 +185,68 @@ func (r *batchRun) listEntries(isDependent bool) (entries []*batchEntry) {
 	return entries
 }
 
+func listJobs(entries []*batchEntry) []job {
+	jobs := make([]job, len(entries))
+	for index, entry := range entries {
+		jobs[index] = entry.job
+	}
+	return jobs
+}
+
 func (r *batchRun) computeSingleResult(ctx context.Context) (*model.Result, error) {
 	if err := r.computeResults(ctx); err != nil {
 		return nil, err
 	}
 	entry := &r.entries[0]
-	if entry.err != nil {
-		return nil, entry.err
-	}
-	now := r.readChainTime(ctx)
-	if err := r.runWithPermit(ctx, budget.Interactive, func() { r.addStoreLists(entry, now) }); err != nil {
+	if err := cmp.Or(entry.err, r.holdPermit(ctx)); err != nil {
 		return nil, err
 	}
+	r.addStoreLists(entry, r.getChainTime())
 	entry.result.Timing = r.getTiming()
 	return entry.result, nil
 }
 
 func (r *batchRun) computeBatch(ctx context.Context, knownTag uint64) (*Batch, error) {
-	if knownTag != 0 {
-		x := r.newExecution(r.listEntries(false))
-		x.skipsScan, x.pinsSnapshots = true, true
-		gathered, err := r.runRound(ctx, x)
-		if err != nil {
-			return nil, err
-		}
-		r.setSnapshots(gathered)
-		if r.computeTag(r.readChainTime(ctx)) == knownTag {
-			return &Batch{Tag: knownTag, IsUnchanged: true, Timing: r.getTiming()}, nil
-		}
+	if err := r.holdPermit(ctx); err != nil {
+		return nil, err
+	}
+	now := r.getChainTime()
+	tags := r.computeTags(now)
+	if slices.Contains(tags[:], knownTag) {
+		return &Batch{Tag: knownTag, IsUnchanged: true, Timing: r.getTiming()}, nil
 	}
 	if err := r.computeResults(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.computeDependentResults(ctx); err != nil {
+	if err := cmp.Or(r.computeDependentResults(ctx), r.holdPermit(ctx)); err != nil {
 		return nil, err
 	}
-	now := r.readChainTime(ctx)
-	batch := &Batch{ChainRevision: r.revision.Catalog.Revision, Directory: r.revision.Directory, workspace: r.workspace}
-	err := r.runWithPermit(ctx, budget.Interactive, func() {
-		batch.Tag, batch.StoreLists = r.computeTag(now), r.computeCoverage(now)
-		batch.Stores, batch.Versions = r.listVersions()
-	})
-	withholding := batch.Withholding // The caller may renumber the batch's sets.
-	batch.ListWithheldDays = func() []model.Gap {
-		return r.revision.tracker.ListWithheldDays(r.listStatuses(), withholding)
+	batch := &Batch{
+		Tag: tags[0], ChainRevision: r.revision.Catalog.Revision, Directory: r.revision.Directory,
+		StoreLists: r.computeCoverage(now), workspace: r.workspace,
+		Results: make([]*model.Result, len(r.entries)), Errors: make([]error, len(r.entries)),
 	}
-	for _, entry := range r.entries {
-		batch.Results, batch.Errors = append(batch.Results, entry.result), append(batch.Errors, entry.err)
+	if r.hasEmptyDependent {
+		batch.Tag = tags[1]
+	}
+	batch.Stores, batch.Versions = r.listVersions()
+	status, withholding := r.cuts.Status, batch.Withholding // The caller may renumber the batch's sets.
+	batch.ListWithheldDays = func() []model.Gap { return status.Tracker.ListWithheldDays(status.Statuses, withholding) }
+	for index := range r.entries {
+		batch.Results[index], batch.Errors[index] = r.entries[index].result, r.entries[index].err
 	}
 	batch.Timing = r.getTiming()
-	return batch, err
+	return batch, nil
 }
 
-// computeResults answers the independent queries, and so fixes the batch's snapshots.
+// computeResults answers the independent queries.
 func (r *batchRun) computeResults(ctx context.Context) error {
 	entries := r.listEntries(false)
-	x := r.newExecution(entries)
-	x.pinsSnapshots = len(r.listEntries(true)) > 0
-	if len(r.unavailable) == 0 { // Otherwise the earlier barrier does not cover every selected store.
-		x.pinned = r.statuses
-	}
-	gathered, err := r.runRound(ctx, x)
+	sums, err := r.runRound(ctx, listJobs(entries))
 	if err != nil {
 		return err
 	}
-	r.setSnapshots(gathered)
-	return r.buildResults(ctx, entries, gathered.sums)
-}
-
-func (r *batchRun) newExecution(entries []*batchEntry) *execution {
-	x := &execution{Coordinator: r.Coordinator, revision: r.revision, reservation: r.reservation}
-	for _, entry := range entries {
-		x.jobs = append(x.jobs, entry.job)
-	}
-	return x
-}
-
-func (r *batchRun) runRound(ctx context.Context, x *execution) (*shardResult, error) {
-	r.hedgeLimiter.CountRequest()
-	gathered := x.gatherShards(ctx, x.listShards(), nil)
-	r.timing.Queue += gathered.queueTime
-	r.timing.Barrier += gathered.barrierTime
-	if gathered.sums == nil {
-		gathered.sums = make([]jobSums, len(x.jobs))
-	}
-	x.repeatScopeStores(gathered.sums)
-	// A cancelled attempt reports its stores as unavailable, which allow_partial must not turn into an answer.
-	err := errors.Join(ctx.Err(), x.checkGathered(gathered))
-	if err == nil && x.hasUnconfirmedSelection(gathered.unavailable) {
-		err = r.confirmRevision(ctx)
-	}
-	return gathered, err
-}
-
-// hasUnconfirmedSelection reports whether a job selects no store, and no store of another job has passed a barrier.
-func (x *execution) hasUnconfirmedSelection(unavailable model.StoreSet) bool {
-	isEmpty := func(j job) bool { return len(j.plan.Selection.Shards) == 0 }
-	isConfirmed := func(j job) bool {
-		return unavailable.Intersect(j.plan.Selection.StoreSet).Count() < j.plan.Selection.StoreSet.Count()
-	}
-	return len(x.revision.Catalog.Stores) > 0 && slices.ContainsFunc(x.jobs, isEmpty) &&
-		!slices.ContainsFunc(x.jobs, isConfirmed)
-}
-
-// confirmRevision requires a read barrier of any shard. Queries that select no store pass none of their own, and a
-// newer revision than this node's could select some.
-func (r *batchRun) confirmRevision(ctx context.Context) error {
-	x, wholeChain := r.newExecution(nil), r.revision.planner.PlanWholeChain()
-	x.jobs, x.skipsScan = []job{newJob(wholeChain, r.reservation)}, true
-	gathered, err := r.runRound(ctx, x)
-	if err == nil && gathered.unavailable.Count() == len(r.revision.Catalog.Stores) {
-		return refusal.New(refusal.Unavailable,
-			"the filter selects no store at chain revision %d, and no shard has a quorum to confirm that revision; retry",
-			r.revision.Catalog.Revision)
-	}
-	return err
-}
-
-func (r *batchRun) setSnapshots(gathered *shardResult) {
-	r.statuses, r.unavailable = r.revision.indexStatuses(gathered.statuses), gathered.unavailable
-	r.releaseView()
-	r.view = r.revision.newView(r.statuses, r.unavailable)
-}
-
-func (r *batchRun) releaseView() {
-	if r.view != nil {
-		r.view.Release()
-		r.view = nil
-	}
+	return r.buildResults(ctx, entries, sums)
 }
 
 // buildResults turns sums, which are aligned with entries, into rows. Each result replaces its table in the budget.
@@ -346,7 +286,29 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 	return errors.Join(err, r.reservation.CheckMemory())
 }
 
+// holdPermit acquires an interactive permit unless the run has one. The run keeps it until it has to wait.
+func (r *batchRun) holdPermit(ctx context.Context) (err error) {
+	if r.permit == (budget.Permit{}) {
+		r.permit, err = r.reservation.AcquirePermit(ctx, budget.Interactive)
+		r.timing.Queue += r.permit.QueueTime
+	}
+	return err
+}
+
+func (r *batchRun) releasePermit() {
+	r.permit.Release()
+	r.permit = budget.Permit{}
+}
+
 func (r *batchRun) runWithPermit(ctx context.Context, class budget.Class, work func()) error {
+	if class == budget.Interactive {
+		err := r.holdPermit(ctx)
+		if err == nil {
+			work()
+		}
+		return err
+	}
+	r.releasePermit()
 	permit, err := r.reservation.AcquirePermit(ctx, class)
 	if err != nil {
 		return err

@@ -2,17 +2,12 @@ package query
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/refusal"
 )
-
-// errSnapshotLost means that no replica still had the snapshot of a batch's earlier round.
-var errSnapshotLost = errors.New("the replicas of the batch's snapshot kept failing")
 
 // checkStoresOf validates the stores_of field of the query at index.
 func (r *batchRun) checkStoresOf(index int) error {
@@ -29,7 +24,7 @@ func (r *batchRun) checkStoresOf(index int) error {
 	return nil
 }
 
-// computeDependentResults answers the queries with stores_of, from the store versions of the independent ones.
+// computeDependentResults answers the queries with stores_of, from the cuts of the independent ones.
 func (r *batchRun) computeDependentResults(ctx context.Context) error {
 	for index := range r.entries {
 		if r.entries[index].err == nil && r.queries[index].StoresOf != nil {
@@ -47,16 +42,12 @@ func (r *batchRun) computeDependentResults(ctx context.Context) error {
 	if len(scanned)+len(empty) == 0 {
 		return nil
 	}
-	x := r.newExecution(scanned)
-	x.pinned = r.statuses // Each remaining store has passed the earlier barrier.
-	gathered, err := r.runRound(ctx, x)
+	sums, err := r.runRound(ctx, listJobs(scanned))
 	if err != nil {
 		return err
 	}
-	if !gathered.isComplete() || !r.hasSameVersions(scanned, r.revision.indexStatuses(gathered.statuses)) {
-		return errSnapshotLost
-	}
-	return r.buildResults(ctx, append(scanned, empty...), append(gathered.sums, make([]jobSums, len(empty))...))
+	r.hasEmptyDependent = len(empty) > 0
+	return r.buildResults(ctx, append(scanned, empty...), append(sums, make([]jobSums, len(empty))...))
 }
 
 // narrowEntry plans entry for the available stores in the rows of source.
@@ -68,29 +59,16 @@ func (r *batchRun) narrowEntry(entry, source *batchEntry) {
 	ids := source.result.GetDimension(model.DimensionStore).Compact().Labels
 	stores := make([]chain.StoreCode, 0, len(ids))
 	for _, id := range ids {
-		if code := r.revision.Index.Stores[id]; entry.stores.StoreSet.Contains(code) && !r.unavailable.Contains(code) {
+		code := r.revision.Index.Stores[id]
+		if entry.stores.StoreSet.Contains(code) && !r.cuts.Unavailable.Contains(code) {
 			stores = append(stores, code)
 		}
 	}
 	if len(stores) == 0 {
-		entry.stores = &layout.Selection{}
+		entry.stores = noStores
 		return
 	}
 	slices.Sort(stores)
 	entry.query = entry.query.SelectStores(stores)
 	r.planEntry(entry)
-}
-
-// hasSameVersions reports whether statuses has the batch's version of each store that entries select.
-func (r *batchRun) hasSameVersions(entries []*batchEntry, statuses []reportedStatus) bool {
-	for _, entry := range entries {
-		for _, shard := range entry.stores.Shards {
-			for _, member := range shard.Members {
-				if statuses[shard.Code].Versions[member.Index] != r.statuses[shard.Code].Versions[member.Index] {
-					return false
-				}
-			}
-		}
-	}
-	return true
 }

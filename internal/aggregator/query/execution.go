@@ -8,9 +8,9 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
-	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -18,29 +18,29 @@ import (
 // errRevisionMismatch means that a node, or its storage, is at another chain revision than the plan.
 var errRevisionMismatch = errors.New("the aggregators disagreed on the chain revision")
 
-// execution is one round of a batch, on the coordinator or on a peer. All of its jobs read one snapshot of each shard.
+// execution is the part of a round that owners serve, on the coordinator or on a peer.
 type execution struct {
 	*Coordinator
 	revision    *revisionState
 	reservation *budget.Reservation
 	jobs        []job
-	// skipsScan ends the round after the read barrier.
-	skipsScan bool
-	// pinsSnapshots makes peers retain their snapshots for a later round.
-	pinsSnapshots bool
-	// pinned is nil, or holds by shard the statuses of an earlier round whose barrier covered every selected store.
-	// Their snapshots are read without another barrier. A node that lacks them passes a barrier and reads newer ones.
-	pinned []reportedStatus
+	// cutIDs, which is indexed by shard, and unavailable are those of the batch's ConfirmedCuts.
+	cutIDs      []cut.ID
+	unavailable model.StoreSet
+	// isFollowUp is set if owners have served an earlier round of the batch.
+	isFollowUp bool
 }
 
-// job is one query of an execution.
+// job is one query of a round.
 type job struct {
 	plan   *scan.Plan
 	memory *scan.MemoryReservation
+	// needsLeftOut asks the owners for the stores that the comparisons leave out. Only owners have multi-day cells.
+	needsLeftOut, hasSpanCells bool
 }
 
 func newJob(p *scan.Plan, reservation *budget.Reservation) job {
-	return job{p, scan.NewMemoryReservation(reservation)}
+	return job{plan: p, memory: scan.NewMemoryReservation(reservation)}
 }
 
 // shardResult is the outcome of an execution over some shards.
@@ -48,12 +48,11 @@ type shardResult struct {
 	// refusal is set if the whole batch must end with this error.
 	refusal error
 	// sums is aligned with the jobs, or nil if nothing was scanned.
-	sums     []jobSums
-	statuses []reportedStatus
-	// unavailable holds the selected stores that sums omits, and cause is the failure of a node behind that, if any.
-	unavailable            model.StoreSet
-	cause                  error
-	queueTime, barrierTime time.Duration
+	sums []jobSums
+	// failedShards lists those that sums omits, and cause has the failures of their replicas.
+	failedShards []chain.ShardCode
+	cause        error
+	queueTime    time.Duration
 }
 
 // jobSums is the outcome of one job over some shards.
@@ -66,32 +65,12 @@ type jobSums struct {
 	err error
 }
 
-// reportedStatus describes the snapshot of one shard that a node has read.
-type reportedStatus struct {
-	shard  chain.ShardCode
-	nodeID string
-	*coverage.Status
-	// snapshot is set if the node is this one and the status may be scanned.
-	snapshot *sums.Snapshot
-}
-
-// indexStatuses returns statuses indexed by shard, with a zero entry for each other shard.
-func (l *revisionState) indexStatuses(statuses []reportedStatus) []reportedStatus {
-	indexed := make([]reportedStatus, len(l.Shards))
-	for _, status := range statuses {
-		indexed[status.shard] = status
-	}
-	return indexed
-}
-
-func (p *shardResult) isComplete() bool { return p.refusal == nil && len(p.unavailable) == 0 }
+func (p *shardResult) isComplete() bool { return p.refusal == nil && len(p.failedShards) == 0 }
 
 // merge adds the outcome of other shards, which ran in parallel.
 func (p *shardResult) merge(other *shardResult) {
 	p.refusal, p.cause = cmp.Or(p.refusal, other.refusal), errors.Join(p.cause, other.cause)
-	p.queueTime, p.barrierTime = max(p.queueTime, other.queueTime), max(p.barrierTime, other.barrierTime)
-	p.statuses = append(p.statuses, other.statuses...)
-	p.unavailable.AddAll(other.unavailable)
+	p.queueTime, p.failedShards = max(p.queueTime, other.queueTime), append(p.failedShards, other.failedShards...)
 	if p.sums == nil {
 		p.sums = other.sums
 		return
@@ -121,85 +100,32 @@ func (x *execution) listPlans() (plans []*scan.Plan) {
 	return plans
 }
 
-// listShards returns the shards that any job selects, ascending.
-func (x *execution) listShards() (shards []chain.ShardCode) {
-	for code := range chain.ShardCode(len(x.revision.Shards)) {
-		if slices.ContainsFunc(x.jobs, func(j job) bool { return j.plan.Selection.FindShard(code) != nil }) {
+// listShards returns the shards that any of jobs selects, ascending.
+func listShards(l *revisionState, jobs []job) []chain.ShardCode {
+	maxCount := 0
+	for _, j := range jobs {
+		maxCount = max(maxCount, len(j.plan.Selection.Shards))
+	}
+	shards := make([]chain.ShardCode, 0, maxCount)
+	for code := range chain.ShardCode(len(l.Shards)) {
+		if slices.ContainsFunc(jobs, func(j job) bool { return j.plan.Selection.FindShard(code) != nil }) {
 			shards = append(shards, code)
 		}
 	}
 	return shards
 }
 
-// keepSelected returns those of stores that any job selects. Failures are frequent under overload, so it and its
-// callers work on whole words, and never store by store.
-func (x *execution) keepSelected(stores model.StoreSet) (selected model.StoreSet) {
-	if len(stores) == 0 {
-		return nil
-	}
-	for _, j := range x.jobs {
-		selected.AddAll(j.plan.Selection.StoreSet)
-	}
-	return selected.Intersect(stores)
+// findSameScope returns the index of an earlier job with the scope of the one at index, or -1.
+func findSameScope(jobs []job, index int) int {
+	scope := &jobs[index].plan.Scope
+	return slices.IndexFunc(jobs[:index], func(other job) bool { return other.plan.HasSameScope(scope) })
 }
 
 // buildFailure returns the outcome of an attempt on shards that ended with err. Another replica may answer what
 // an overloaded one refused.
-func (x *execution) buildFailure(shards []chain.ShardCode, err error) *shardResult {
+func buildFailure(shards []chain.ShardCode, err error) *shardResult {
 	if code := refusal.GetCode(err); code != "" && code != refusal.Overloaded {
 		return &shardResult{refusal: err}
 	}
-	var stores model.StoreSet
-	for _, shard := range shards {
-		stores.AddAll(x.revision.Shards[shard].StoreSet)
-	}
-	return &shardResult{unavailable: x.keepSelected(stores), cause: err}
-}
-
-// checkGathered returns the error that keeps gathered from being the answer, or nil.
-func (x *execution) checkGathered(gathered *shardResult) error {
-	if gathered.refusal != nil || len(gathered.unavailable) == 0 {
-		return gathered.refusal
-	}
-	overload, isOverloaded := errors.AsType[*refusal.Error](gathered.cause)
-	if !isOverloaded && time.Now().Before(x.revision.settleTime) {
-		return errRevisionSettling
-	}
-	if errors.Is(gathered.cause, errRevisionMismatch) || x.node.GetCatalog() != x.revision.Catalog {
-		return errRevisionMismatch
-	}
-	if isOverloaded {
-		return overload
-	}
-	if gathered.cause != nil {
-		x.logger.Debug("no replica answered", "error", gathered.cause)
-	}
-	return x.checkAvailability(gathered.unavailable)
-}
-
-// checkAvailability returns a refusal if a job needs one of the unavailable stores.
-func (x *execution) checkAvailability(unavailable model.StoreSet) error {
-	if len(unavailable) == 0 {
-		return nil
-	}
-	stores := x.revision.Catalog.Stores
-	for _, j := range x.jobs {
-		missing := unavailable.Intersect(j.plan.Selection.StoreSet)
-		for code := range missing.IterateCodes() {
-			if j.plan.Spec.AllowPartial {
-				break
-			}
-			return refusal.New(refusal.Unavailable,
-				"%d selected stores, including %q, are unavailable: they have no quorum, or have not reconnected since "+
-					"a restore or the loss of most replicas' data; retry, or set allow_partial to omit them",
-				missing.Count(), stores[code].ID)
-		}
-		for _, code := range j.plan.Spec.MinVersionStores {
-			if missing.Contains(code) {
-				return refusal.New(refusal.Unavailable,
-					"min_versions names store %q, which is unavailable", stores[code].ID)
-			}
-		}
-	}
-	return nil
+	return &shardResult{failedShards: slices.Clone(shards), cause: err}
 }

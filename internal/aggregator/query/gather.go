@@ -18,15 +18,15 @@ import (
 
 const (
 	// hedgeInterval is the shortest time that an attempt runs alone, and the interval between decisions to hedge.
-	hedgeInterval = 5 * time.Millisecond
+	hedgeInterval = 3 * time.Millisecond
 	// maxHedgeBurst is the number of early hedges that can be sent at once.
 	maxHedgeBurst = 200
 	// maxHedgeBacklog is the local backlog above which the peers are presumed overloaded too, so a hedge only adds load.
 	maxHedgeBacklog = 100 * time.Millisecond
-	// barrierHedgeDelay is the wait for the local barrier after which any attempt is late. Its hedge still needs a
-	// token, since an overload delays the barriers of all nodes. See journal/decisions/hedge-collapse.md.
-	barrierHedgeDelay = 250 * time.Millisecond
-	// peerHedgeDelay, plus several times the scan's estimate, is the same for a peer that still answers heartbeats.
+	// maxHedgeDelay is the time after which any short attempt is late. Its hedge still needs a token, since an overload
+	// delays all nodes. See journal/decisions/hedge-collapse.md.
+	maxHedgeDelay = 250 * time.Millisecond
+	// peerHedgeDelay, plus several times the scan's estimate, is when a peer that still answers heartbeats has stalled.
 	peerHedgeDelay = 2 * time.Second
 	// silentPeerTimeout ends the wait for a peer that answers no heartbeats, once the other replicas have failed too.
 	silentPeerTimeout = time.Second
@@ -36,12 +36,7 @@ var errNoReplica = errors.New("no replica is left to try")
 
 // gatherShards sums shards on replicas that are not in excluded, with one request per node.
 func (x *execution) gatherShards(ctx context.Context, shards []chain.ShardCode, excluded []string) *shardResult {
-	var assignments []assignment
-	if x.pinned != nil && len(excluded) == 0 {
-		assignments = repeatAssignments(x.pinned, shards)
-	} else {
-		assignments = x.router.assignShards(&x.revision.Catalog.Placement, shards, excluded)
-	}
+	assignments := x.router.assignShards(&x.revision.Catalog.Placement, shards, excluded)
 	if len(assignments) == 0 {
 		return &shardResult{}
 	}
@@ -74,7 +69,7 @@ type attempt struct {
 	assignment
 	start   time.Time
 	isFirst bool
-	// isScanning is set once a local attempt has passed the barrier. A hedge would then only repeat its work.
+	// isScanning is set once a local attempt has its cuts. A hedge would then only repeat its work.
 	isScanning atomic.Bool
 	getCost    func() time.Duration
 }
@@ -83,7 +78,7 @@ type attempt struct {
 // other replicas, and returns the first complete outcome or else the better one.
 func (x *execution) runAssignment(ctx context.Context, assigned assignment, excluded []string) *shardResult {
 	if assigned.nodeID == "" {
-		return x.buildFailure(assigned.shards, errNoReplica)
+		return buildFailure(assigned.shards, errNoReplica)
 	}
 	a := &attempt{execution: x, assignment: assigned, start: time.Now(), isFirst: len(excluded) == 0}
 	a.getCost = sync.OnceValue(a.estimateCost)
@@ -127,13 +122,13 @@ func (a *attempt) executeOnNode(ctx context.Context) *shardResult {
 	var result *shardResult
 	var err error
 	if a.nodeID == a.node.GetID() {
-		result, err = a.executeLocally(ctx, a.shards, func() { a.isScanning.Store(true) })
+		result, _, err = a.executeLocally(ctx, a.shards, func() { a.isScanning.Store(true) })
 	} else {
 		result, err = a.executeRemotely(ctx, a.assignment)
 	}
 	a.router.recordAttempt(time.Since(a.start))
 	if err != nil {
-		return a.buildFailure(a.shards, err)
+		return buildFailure(a.shards, err)
 	}
 	return result
 }
@@ -144,15 +139,14 @@ func (a *attempt) combineOutcomes(primary, backup *shardResult) *shardResult {
 		return backup
 	}
 	better := primary
-	if backup.refusal != nil || backup.unavailable.Count() < primary.unavailable.Count() {
+	if backup.refusal != nil || len(backup.failedShards) < len(primary.failedShards) {
 		better = backup
 	}
 	better.cause = errors.Join(primary.cause, backup.cause)
 	return better
 }
 
-// checkProgress diagnoses the attempt. Only the first attempt of short scans can be late, and not in a later round:
-// in a storm, another replica has other versions, and its answer would make the batch start again.
+// checkProgress diagnoses the attempt. Only the first attempt of short scans can be late.
 func (a *attempt) checkProgress() hedge.Progress {
 	isLocal, elapsed := a.nodeID == a.node.GetID(), time.Since(a.start)
 	isSilent := !isLocal && !a.node.IsPeerResponsive(a.nodeID)
@@ -167,17 +161,14 @@ func (a *attempt) checkProgress() hedge.Progress {
 		return hedge.Working
 	case !isLocal && a.router.getReplica(a.nodeID).HasAnsweredWithin(a.router.getHedgeDelay()):
 		return hedge.Working // It answers other sub-queries, so a hedge would only repeat the most expensive scans.
-	case isLocal && elapsed > barrierHedgeDelay:
+	case isLocal: // It waits for a cut that another replica has.
 		return hedge.Late
-	case !a.isFirst, a.pinned != nil, a.getCost() >= a.longScanCost, elapsed <= 2*a.getCost():
+	case !a.isFirst, a.getCost() >= a.longScanCost, elapsed <= 2*a.getCost():
 		return hedge.Working
 	}
 	return hedge.Late
 }
 
 func (a *attempt) estimateCost() time.Duration {
-	if a.skipsScan {
-		return 0
-	}
 	return scan.EstimateShards(a.listPlans(), a.shards)
 }

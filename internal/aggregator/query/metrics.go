@@ -12,12 +12,13 @@ import (
 )
 
 type metrics struct {
-	duration, barrierDuration prometheus.Histogram
-	scanDuration              *prometheus.HistogramVec
-	refusals                  *prometheus.CounterVec
-	cachedSumLimit            prometheus.Gauge
-	pendingSums, sumBytes     prometheus.Gauge
-	hedges, failovers         prometheus.Counter
+	duration, confirmationDuration prometheus.Histogram
+	scanDuration                   *prometheus.HistogramVec
+	refusals                       *prometheus.CounterVec
+	cachedSumLimit                 prometheus.Gauge
+	pendingSums, sumBytes          prometheus.Gauge
+	readerQueries, ownerQueries    prometheus.Counter
+	hedges, failovers              prometheus.Counter
 }
 
 // newMetrics registers the metrics with registerer, which may be nil.
@@ -31,11 +32,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	describeCounter := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: prefix + name, Help: help}
 	}
+	queries := factory.NewCounterVec(describeCounter("sums_total",
+		"Queries by the source of their sums (reader or owners)."), []string{"source"})
 	return &metrics{
+		readerQueries: queries.WithLabelValues("reader"), ownerQueries: queries.WithLabelValues("owners"),
 		duration: factory.NewHistogram(describeHistogram("duration_seconds",
 			"Time to answer or refuse a query or batch, without encoding.")),
-		barrierDuration: factory.NewHistogram(describeHistogram("barrier_duration_seconds",
-			"Time that scans on this node waited for the read barrier.")),
+		confirmationDuration: factory.NewHistogram(describeHistogram("barrier_duration_seconds",
+			"Time that requests on this node waited for their cuts to be confirmed.")),
 		scanDuration: factory.NewHistogramVec(describeHistogram("scan_duration_seconds",
 			"Time of scans on this node, by class (short or long)."), []string{"class"}),
 		refusals: factory.NewCounterVec(describeCounter("refusals_total",
@@ -58,6 +62,11 @@ func (m *metrics) observeQuery(duration time.Duration, err error) {
 	if err != nil {
 		m.refusals.WithLabelValues(string(cmp.Or(refusal.GetCode(err), "canceled"))).Inc()
 	}
+}
+
+func (m *metrics) countQueries(readerCount, ownerCount int) {
+	m.readerQueries.Add(float64(readerCount))
+	m.ownerQueries.Add(float64(ownerCount))
 }
 
 func (m *metrics) observeScan(class budget.Class, start time.Time) {

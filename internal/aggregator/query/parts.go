@@ -5,6 +5,9 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/reader"
 )
 
+// maxPartCount bounds the result of newReaderParts.
+const maxPartCount = 4
+
 // readerPart is a reader.Part, and the scan code that reads it.
 type readerPart struct {
 	reader.Part
@@ -16,4 +19,34 @@ type readerPart struct {
 // each group of queries.
 func newReaderParts(options Options) []readerPart {
 	return []readerPart{}
+}
+
+// pinParts runs under the node's mutex.
+func (r *batchRun) pinParts() {
+	for index, part := range r.parts {
+		r.partViews[index] = part.Pin()
+	}
+}
+
+func (r *batchRun) unpinParts() {
+	for index, part := range r.parts {
+		if view := r.partViews[index]; view != nil {
+			part.Unpin(view)
+			r.partViews[index] = nil
+		}
+	}
+}
+
+// getReaderInput describes the batch's cuts to the Parts.
+func (r *batchRun) getReaderInput() *scan.ReaderInput {
+	input := &r.readerInput
+	if input.Cuts == nil {
+		input.Cuts, input.Unavailable, input.ReleasedThrough = r.cuts.IDs, r.cuts.Unavailable, r.cuts.Status.ReleasedThrough
+		for index, part := range r.parts {
+			if view := r.partViews[index]; view != nil {
+				input.Sums = append(input.Sums, part.getSums(view))
+			}
+		}
+	}
+	return input
 }

@@ -131,36 +131,37 @@ func (c *Coordinator) advanceGroup(g *replicaGroup) {
 
 // takeGroupSnapshots returns the snapshots of shards that the next scan will probably read. Any of them may be nil.
 func (c *Coordinator) takeGroupSnapshots(l *revisionState, shards []chain.ShardCode) []*sums.Snapshot {
-	snapshots, held := make([]*sums.Snapshot, len(shards)), c.listHeldShards(l)
+	snapshots := make([]*sums.Snapshot, len(shards))
 	for index, shard := range shards {
-		if !slices.Contains(held, shard) {
-			continue
+		snapshot := readerNode{c.node, c}.GetSums(l.Layout, shard)
+		if owned := c.reader.GetLatestCut(l.Layout, shard); owned != nil && snapshot != nil {
+			snapshot = owned.Sums
 		}
-		if status, err := c.takeScanSnapshot(l, shard); err == nil {
-			snapshots[index] = copyAtTimes(status.snapshot, c.lastChainTime.Load(), c.lastOverdue.Load())
+		if snapshot != nil {
+			snapshots[index] = copyAtTimes(snapshot, c.lastChainTime.Load(), c.lastOverdue.Load())
 		}
 	}
 	return snapshots
 }
 
-// listViews returns, for each status of snapshots, the view of its shard's group, or nil.
-func (x *execution) listViews(snapshots *shardResult) []*sums.View {
+// listViews returns, for each of owned, the view of its shard's group, or nil.
+func (x *execution) listViews(owned []ownedShard) []*sums.View {
 	var offsets []cell.Day
 	for _, j := range x.jobs {
 		if spec := j.plan.Spec; len(spec.Stores) == 0 { // A list of stores is seldom a cohort.
 			offsets = append(offsets, cell.Day(spec.CompareDays), cell.Day(spec.AlsoCompareDays))
 		}
 	}
-	views := make([]*sums.View, len(snapshots.statuses))
+	views := make([]*sums.View, len(owned))
 	if len(offsets) == 0 {
 		return views
 	}
 	for _, g := range x.getGroups() {
 		var positions []int
 		members := make([]*sums.Snapshot, len(g.shards))
-		for position, status := range snapshots.statuses {
-			if index, found := slices.BinarySearch(g.shards, status.shard); found {
-				members[index], positions = status.snapshot, append(positions, position)
+		for position, shard := range owned {
+			if index, found := slices.BinarySearch(g.shards, shard.code); found {
+				members[index], positions = shard.snapshot, append(positions, position)
 			}
 		}
 		view := g.NewView(members, offsets)

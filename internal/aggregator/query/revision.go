@@ -4,10 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"reflect"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
@@ -27,48 +28,51 @@ type revisionState struct {
 	// Catalog hides that of Layout, which may be an earlier revision with the same content.
 	Catalog *chain.Catalog
 	*layout.Layout
-	planner         *scan.Planner
-	tracker         *coverage.Tracker
-	remoteShards    []remoteShard // By shard code.
-	pinnedSnapshots sync.Map      // pinKey to reportedStatus.
-	todayCache      memo.Cache[cell.Day]
-	chainVersions   atomic.Pointer[chainVersions]
-	// missingStores lists the stores that have lost their catalog entry. No query answers for them.
-	missingStores []chain.StoreCode
+	planner *scan.Planner
+	// tracker follows the reader's cuts, and ownerTracker those that sub-queries name.
+	tracker, ownerTracker *coverage.Tracker
+	todayCache            memo.Cache[cell.Day]
+	// heldShards lists the shards of which this node has cells, ascending.
+	heldShards []chain.ShardCode
+	// closedStores has the stores with a closed date.
+	closedStores model.StoreSet
 	// settleTime is zero for the revision that the node started with.
 	settleTime time.Time
 	// hasIncomingCells is set once the shards that are moving to this node have been copied.
 	hasIncomingCells atomic.Bool
 }
 
-type remoteShard struct {
-	// status is the last one that a peer reported.
-	status atomic.Pointer[coverage.Status]
-	// requestTime is when status was last requested, in Unix nanoseconds.
-	requestTime atomic.Int64
-}
-
 // newRevisionState keeps the layout of previous, which may be nil, if it can. The sums then stay prepared, so that the
 // steps of a shard's move do not make every node's pages slower at once.
-func newRevisionState(catalog *chain.Catalog, previous *revisionState) *revisionState {
+func newRevisionState(catalog *chain.Catalog, previous *revisionState, nodeID string) *revisionState {
 	l := &revisionState{Catalog: catalog}
 	if previous != nil && hasSameContent(*previous.Catalog, *catalog) {
 		l.Layout, l.planner = previous.Layout, previous.planner
-		l.tracker, l.remoteShards = previous.tracker, previous.remoteShards
+		l.tracker, l.ownerTracker = previous.tracker, previous.ownerTracker
 	} else {
 		l.Layout = layout.New(catalog)
 		l.planner = scan.NewPlanner(l.Layout)
-		l.tracker, l.remoteShards = coverage.NewTracker(l.Layout), make([]remoteShard, len(l.Shards))
+		l.tracker, l.ownerTracker = coverage.NewTracker(l.Layout), coverage.NewTracker(l.Layout)
 	}
-	for _, store := range catalog.Stores {
-		if store.IsMissing {
-			l.missingStores = append(l.missingStores, store.Code)
+	for code, placed := range catalog.Placement.Shards {
+		if slices.Contains(placed.ListMembers(), nodeID) && len(l.Shards[code].Stores) > 0 {
+			l.heldShards = append(l.heldShards, chain.ShardCode(code))
+		}
+	}
+	for code := range catalog.Stores {
+		if catalog.Stores[code].Closed != nil {
+			l.closedStores.Add(chain.StoreCode(code))
 		}
 	}
 	if previous != nil {
 		l.settleTime = time.Now().Add(settleDuration)
 	}
 	return l
+}
+
+func (l *revisionState) isHeld(shard chain.ShardCode) bool {
+	_, isFound := slices.BinarySearch(l.heldShards, shard)
+	return isFound
 }
 
 // hasSameContent reports whether two catalogs differ only in their nodes, replicas and credentials.
@@ -97,7 +101,7 @@ func (c *Coordinator) getRevision() *revisionState {
 	c.revisionMutex.Lock()
 	defer c.revisionMutex.Unlock()
 	if l, catalog := c.cachedRevision.Load(), c.node.GetCatalog(); l == nil || l.Catalog != catalog {
-		c.cachedRevision.Store(newRevisionState(catalog, l))
+		c.cachedRevision.Store(newRevisionState(catalog, l, c.node.GetID()))
 	}
 	return c.cachedRevision.Load()
 }

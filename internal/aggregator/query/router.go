@@ -140,19 +140,6 @@ func (r *router) assignShards(placement *chain.Placement, shards []chain.ShardCo
 	return assignments
 }
 
-// repeatAssignments gives each of shards to the node that reported its status in an earlier round.
-func repeatAssignments(statuses []reportedStatus, shards []chain.ShardCode) (assignments []assignment) {
-	for _, shard := range shards {
-		nodeID := statuses[shard].nodeID
-		index := slices.IndexFunc(assignments, func(a assignment) bool { return a.nodeID == nodeID })
-		if index < 0 {
-			index, assignments = len(assignments), append(assignments, assignment{nodeID: nodeID})
-		}
-		assignments[index].shards = append(assignments[index].shards, shard)
-	}
-	return assignments
-}
-
 func (r *router) getReplica(nodeID string) *hedge.Replica {
 	replica, found := r.replicas.Load(nodeID)
 	if !found {
@@ -166,7 +153,7 @@ func (r *router) markSlow(nodeID string) { r.getReplica(nodeID).StartPenalty(slo
 // getHedgeDelay returns how long an attempt runs alone. It follows the usual duration, since hedges of attempts that
 // are no slower than the others only add load.
 func (r *router) getHedgeDelay() time.Duration {
-	return min(max(hedgeInterval, hedgeDelayFactor*time.Duration(r.meanAttemptDuration.Load())), barrierHedgeDelay)
+	return min(max(hedgeInterval, hedgeDelayFactor*time.Duration(r.meanAttemptDuration.Load())), maxHedgeDelay)
 }
 
 // recordAttempt caps duration, so that a long scan counts as one slow attempt. Concurrent calls may lose a sample.

@@ -53,27 +53,19 @@ func (q *workQueue) addTasks(group *scan.Group, tasks []scan.Task, unitCost time
 	}
 }
 
-// scanSnapshots sets the sums of result from its snapshots.
-func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) error {
-	result.sums = make([]jobSums, len(x.jobs))
-	if len(result.statuses) == 0 {
-		return nil
-	}
-	if err := x.checkMagnitudes(result); err != nil {
-		return err
-	}
-	if err := x.awaitBases(ctx, result); err != nil {
-		return err
+// scanShards returns the sums of the jobs over owned.
+func (x *execution) scanShards(ctx context.Context, owned []ownedShard) (*shardResult, error) {
+	if err := x.awaitBases(ctx, owned); err != nil {
+		return nil, err
 	}
 	permit, err := x.reservation.AcquirePermit(ctx, budget.Interactive)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	releasePermit := sync.OnceFunc(func() { permit.Release() })
-	defer releasePermit()
+	defer func() { permit.Release() }()
+	result, jobInputs := &shardResult{sums: make([]jobSums, len(x.jobs))}, make([][]scan.ShardInput, len(x.jobs))
 	short, long := &workQueue{class: budget.Interactive}, &workQueue{class: budget.Bulk}
-	jobInputs := make([][]scan.ShardInput, len(x.jobs))
-	err = cmp.Or(x.queueTasks(result, jobInputs, short, long), x.findPostings(result))
+	err = cmp.Or(x.queueTasks(result, owned, jobInputs, short, long), x.findSpanCells(result, owned))
 	if err == nil && len(long.units) > 0 {
 		err = x.reservation.ReserveBulk(long.cost)
 	}
@@ -81,19 +73,21 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 		err = x.runQueue(ctx, short, result.sums, &permit)
 	}
 	if err == nil {
-		err = x.findLeftOutStores(result, jobInputs)
+		err = x.findLeftOutStores(result, owned, jobInputs)
 	}
-	releasePermit()
-	result.queueTime = permit.QueueTime
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return x.runQueue(ctx, long, result.sums, nil)
+	permit.Release()
+	result.queueTime, permit = permit.QueueTime, budget.Permit{}
+	return result, x.runQueue(ctx, long, result.sums, nil)
 }
 
 // queueTasks plans the reads of each job, and sets its element of jobInputs.
-func (x *execution) queueTasks(result *shardResult, jobInputs [][]scan.ShardInput, short, long *workQueue) error {
-	comparisons, snapshots := make([]scan.ComparisonCache, len(result.statuses)), x.applyChainTime(result)
+func (x *execution) queueTasks(
+	result *shardResult, owned []ownedShard, jobInputs [][]scan.ShardInput, short, long *workQueue,
+) error {
+	comparisons, snapshots := make([]scan.ComparisonCache, len(owned)), x.applyChainTime(owned)
 	for index := range comparisons {
 		comparisons[index].Reservation = x.reservation
 	}
@@ -124,15 +118,15 @@ func (x *execution) queueTasks(result *shardResult, jobInputs [][]scan.ShardInpu
 	return nil
 }
 
-// applyChainTime returns the snapshots of result at the time of the jobs. Those of a batch with a ChainTime have the
+// applyChainTime returns owned at the time of the jobs. Those of a batch with a ChainTime have the
 // same one, and it changes no day that the others read.
-func (x *execution) applyChainTime(result *shardResult) *shardResult {
+func (x *execution) applyChainTime(owned []ownedShard) []ownedShard {
 	var chainTime, overdueThrough int64
 	for _, j := range x.jobs {
 		chainTime, overdueThrough = max(chainTime, j.plan.Spec.ChainTime), max(overdueThrough, j.plan.Spec.OverdueThrough)
 	}
 	if chainTime == 0 && overdueThrough == 0 {
-		return result
+		return owned
 	}
 	// Repeating the time of the last scan, where that changes no result, saves two moves of each replica group.
 	lastTime := x.lastChainTime.Load()
@@ -142,11 +136,11 @@ func (x *execution) applyChainTime(result *shardResult) *shardResult {
 	}
 	x.lastChainTime.Store(cmp.Or(chainTime, lastTime))
 	x.lastOverdue.Store(overdueThrough)
-	snapshots := &shardResult{statuses: slices.Clone(result.statuses), unavailable: result.unavailable}
-	for position, status := range result.statuses {
-		snapshots.statuses[position].snapshot = copyAtTimes(status.snapshot, chainTime, overdueThrough)
+	owned = slices.Clone(owned)
+	for index := range owned {
+		owned[index].snapshot = copyAtTimes(owned[index].snapshot, chainTime, overdueThrough)
 	}
-	return snapshots
+	return owned
 }
 
 // copyAtTimes applies the times of a querypb.Spec, which may be 0, to snapshot.
@@ -159,20 +153,16 @@ func copyAtTimes(snapshot *sums.Snapshot, chainTime, overdueThrough int64) *sums
 	return snapshot.CopyWithRetention(overdueThrough + clockMargin)
 }
 
-// findPostings sets the late postings of the first job of each scope.
-func (x *execution) findPostings(result *shardResult) error {
-	for jobIndex, j := range x.jobs {
-		postings := &result.sums[jobIndex].postings
-		if x.findSameScope(jobIndex) >= 0 {
-			continue
-		}
-		for _, status := range result.statuses {
-			stores := j.plan.Selection.FindShard(status.shard)
-			if stores == nil {
+// findSpanCells sets the late postings that only owners have, in the first job of each scope.
+func (x *execution) findSpanCells(result *shardResult, owned []ownedShard) error {
+	for _, shard := range owned {
+		for jobIndex, j := range x.jobs {
+			stores := j.plan.Selection.FindShard(shard.code)
+			if stores == nil || !shard.state.HasSpanCells(j.plan.Ranges) || findSameScope(x.jobs, jobIndex) >= 0 {
 				continue
 			}
-			stores = x.revision.RemoveStores(stores, result.unavailable)
-			if err := postings.AddShard(&j.plan.Scope, stores, status.Status, status.snapshot.Cells); err != nil {
+			stores = x.revision.RemoveStores(stores, x.unavailable)
+			if err := result.sums[jobIndex].postings.AddSpanCells(&j.plan.Scope, stores, shard.snapshot.Cells); err != nil {
 				return err
 			}
 		}
@@ -180,16 +170,16 @@ func (x *execution) findPostings(result *shardResult) error {
 	return nil
 }
 
-// listShardInputs returns those of snapshots that p selects, without the unavailable stores.
+// listShardInputs returns those of owned that p selects, without the unavailable stores.
 func (x *execution) listShardInputs(
-	p *scan.Plan, snapshots *shardResult, comparisons []scan.ComparisonCache, views []*sums.View,
+	p *scan.Plan, owned []ownedShard, comparisons []scan.ComparisonCache, views []*sums.View,
 ) []scan.ShardInput {
-	inputs := make([]scan.ShardInput, 0, min(len(snapshots.statuses), len(p.Selection.Shards)))
-	for index, status := range snapshots.statuses {
-		if stores := p.Selection.FindShard(status.shard); stores != nil {
+	inputs := make([]scan.ShardInput, 0, min(len(owned), len(p.Selection.Shards)))
+	for index, shard := range owned {
+		if stores := p.Selection.FindShard(shard.code); stores != nil {
 			inputs = append(inputs, scan.ShardInput{
-				Snapshot: status.snapshot, Comparisons: &comparisons[index], View: views[index],
-				Stores: x.revision.RemoveStores(stores, snapshots.unavailable), ReleasedThrough: status.ReleasedThrough,
+				Snapshot: shard.snapshot, Comparisons: &comparisons[index], View: views[index],
+				Stores: x.revision.RemoveStores(stores, x.unavailable),
 			})
 		}
 	}
@@ -269,7 +259,7 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue, mayContinue 
 		jobIndexes := unit.group.Indexes
 		first := jobIndexes[0]
 		if scanners[first] == nil {
-			scanners[first] = x.newScanner(ctx, unit.group, sums)
+			scanners[first] = newScanner(ctx, unit.group, x.jobs, sums)
 			defer scanners[first].Close()
 		}
 		if sums[first].err != nil {
@@ -287,10 +277,10 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue, mayContinue 
 }
 
 // newScanner returns a scanner of group, and makes its tables those of its jobs in sums.
-func (x *execution) newScanner(ctx context.Context, group *scan.Group, sums []jobSums) *scan.Scanner {
+func newScanner(ctx context.Context, group *scan.Group, jobs []job, sums []jobSums) *scan.Scanner {
 	memories := make([]*scan.MemoryReservation, 0, MaxBatchSize)
 	for _, jobIndex := range group.Indexes {
-		memories = append(memories, x.jobs[jobIndex].memory)
+		memories = append(memories, jobs[jobIndex].memory)
 	}
 	scanner := scan.NewScanner(ctx, group, memories)
 	for position, jobIndex := range group.Indexes {

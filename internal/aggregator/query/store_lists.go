@@ -1,25 +1,8 @@
 package query
 
 import (
-	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 )
-
-// listStatuses returns, by shard, the statuses of the batch's snapshots, and nil for the shards that it has not read.
-func (r *batchRun) listStatuses() []*coverage.Status { return unwrapStatuses(r.statuses) }
-
-func unwrapStatuses(reported []reportedStatus) []*coverage.Status {
-	statuses := make([]*coverage.Status, len(reported))
-	for shard := range statuses {
-		statuses[shard] = reported[shard].Status
-	}
-	return statuses
-}
-
-// newView returns what qualifies the rows from the snapshots of statuses, which are indexed by shard.
-func (l *revisionState) newView(statuses []reportedStatus, unavailable model.StoreSet) *coverage.View {
-	return l.tracker.NewView(unwrapStatuses(statuses), unavailable)
-}
 
 // computeCoverage sets the coverage of each result, and returns the union of their store lists.
 func (r *batchRun) computeCoverage(now coverage.ChainTime) coverage.StoreLists {
@@ -44,7 +27,7 @@ func (r *batchRun) addStoreLists(entry *batchEntry, now coverage.ChainTime) {
 	target.Caveats = lists.Caveats
 	if entry.query.Output.CoverageDetails {
 		target.BehindSince = lists.BehindSince
-		target.WithheldDays = r.revision.tracker.ListWithheldDays(r.listStatuses(), lists.Withholding)
+		target.WithheldDays = r.revision.tracker.ListWithheldDays(r.cuts.Status.Statuses, lists.Withholding)
 	}
 	entry.result.Versions = r.listVersionSegments(entry.stores)
 }

@@ -3,71 +3,117 @@ package query
 import (
 	"encoding/binary"
 	"encoding/json"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 )
 
-var tagInputPool = sync.Pool{New: func() any { return new([]byte) }}
+// tagInput collects what an answer depends on.
+type tagInput struct{ bytes []byte }
 
-// computeTag hashes everything that the answer depends on. A version names one content, so it needs no sums.
-func (r *batchRun) computeTag(now coverage.ChainTime) uint64 {
-	pooled := tagInputPool.Get().(*[]byte)
-	defer tagInputPool.Put(pooled)
-	input := append((*pooled)[:0], r.revision.Catalog.ChainID...)
+var tagInputPool = sync.Pool{New: func() any { return new(tagInput) }}
+
+func (t *tagInput) addWord(word uint64) { t.bytes = binary.LittleEndian.AppendUint64(t.bytes, word) }
+
+func (t *tagInput) getHash() uint64 { return max(1, xxh3.Hash(t.bytes)) }
+
+// computeTags hashes everything that the answer depends on, and nothing else: neither a cut, nor a store that no query
+// selects, nor a time without an effect. A version names one content, so it needs no sums.
+//
+// The second tag is that of an answer in which stores_of leaves a query without stores. Whether it does follows from
+// what the first one hashes, so a caller's tag is current if it is either of them.
+func (r *batchRun) computeTags(now coverage.ChainTime) (tags [2]uint64) {
+	input := tagInputPool.Get().(*tagInput)
+	defer tagInputPool.Put(input)
+	input.bytes = append(input.bytes[:0], r.revision.Catalog.ChainID...)
+	input.addWord(r.revision.Catalog.Revision)
+	if r.today != nil {
+		input.addWord(uint64(*r.today))
+	}
 	for index := range r.entries {
-		input = append(input, r.entries[index].digest[:]...)
+		entry := &r.entries[index]
+		input.bytes = append(input.bytes, entry.digest[:]...)
 		if minVersions := r.queries[index].MinVersions; len(minVersions) > 0 { // An unknown id is an error of the query.
 			text, _ := json.Marshal(minVersions) // A map of strings to integers always encodes.
-			input = append(input, text...)
+			input.bytes = append(input.bytes, text...)
+		}
+		if entry.err != nil {
+			continue
+		}
+		hasSameScope := func(other batchEntry) bool { return other.err == nil && other.plan.HasSameScope(&entry.plan.Scope) }
+		if !slices.ContainsFunc(r.entries[:index], hasSameScope) {
+			input.addWord(r.view.HashTime(&entry.plan.Scope, now))
+			r.addTimesOfSums(input, entry.plan, now)
 		}
 	}
-	words := []uint64{r.revision.Catalog.Revision, uint64(now.Clock), uint64(now.Median)}
-	if r.today != nil {
-		words = append(words, uint64(*r.today))
-	}
-	for _, entry := range r.entries {
-		if entry.plan != nil && entry.plan.Spec.ChainTime != 0 {
-			words = append(words, uint64(*r.clock))
-			break
+	for shard, id := range r.cuts.IDs {
+		if id != (cut.ID{}) {
+			input.addWord(r.hashSelectedStores(chain.ShardCode(shard)))
 		}
 	}
-	for _, entry := range r.entries {
-		if entry.plan != nil {
-			words = append(words, uint64(entry.plan.Spec.OverdueThrough))
-		}
+	for _, word := range r.cuts.Unavailable {
+		input.addWord(word)
 	}
-	for _, status := range r.statuses {
-		if status.Status != nil {
-			words = append(words, r.hashSelectedStores(status))
-		}
+	tags[0] = input.getHash()
+	for _, entry := range r.listEntries(true) {
+		scope := entry.plan.Scope
+		scope.Selection = noStores
+		input.addWord(r.view.HashTime(&scope, now))
 	}
-	for _, word := range append(words, r.unavailable...) {
-		input = binary.LittleEndian.AppendUint64(input, word)
-	}
-	*pooled = input
-	return max(1, xxh3.Hash(input))
+	tags[1] = input.getHash()
+	return tags
 }
 
-// hashSelectedStores hashes the state of those stores of a shard that a query selects. Other stores must not change
-// the tag, because the caller's token may not permit them.
-func (r *batchRun) hashSelectedStores(status reportedStatus) uint64 {
-	var storeIndexes model.StoreSet
-	for index, entry := range r.entries {
-		if entry.stores == nil || r.queries[index].StoresOf != nil {
+var noStores = &layout.Selection{}
+
+// addTimesOfSums adds what the sums and the left-out stores of the scope of p take from the time.
+func (r *batchRun) addTimesOfSums(input *tagInput, p *scan.Plan, now coverage.ChainTime) {
+	if p.Spec.ChainTime != 0 && r.revision.closedStores.Intersect(p.Selection.StoreSet).Count() > 0 {
+		input.addWord(uint64(p.Spec.ChainTime))
+	}
+	for index := 0; index < len(p.Selection.Calendars) && len(p.Ranges) > 1; index++ {
+		lastHour := time.Unix(p.Spec.OverdueThrough-cell.SecondsPerHour, 0)
+		lastDueDay, _ := p.Selection.Calendars[index].Rules.GetSlot(lastHour)
+		input.addWord(uint64(min(max(lastDueDay, p.First-1), p.Last)))
+	}
+	// Hours expire without a new version, at each replica's checkpoint after the retention.
+	const marginDays = 2
+	retentionDays := cell.Day(r.revision.Catalog.HourlyRetentionDays)
+	lastExpiredDay := cell.GetDay(time.Unix(now.GetLatest(), 0).UTC()) - retentionDays + marginDays
+	mayExpire := func(days cell.DayRange) bool {
+		return days.Overlaps(cell.DayRange{First: lastExpiredDay - 3*marginDays, Last: lastExpiredDay})
+	}
+	if retentionDays > 0 && slices.ContainsFunc(p.Ranges, mayExpire) {
+		input.addWord(uint64(now.GetLatest() / cell.SecondsPerHour))
+	}
+}
+
+// hashSelectedStores hashes the state of those available stores of a shard that a query selects. Other stores must not
+// change the tag, because the caller's token may not permit them.
+func (r *batchRun) hashSelectedStores(shard chain.ShardCode) uint64 {
+	var buffer [16]uint64 // That is enough for most shards.
+	status, storeIndexes := r.cuts.Status.Statuses[shard], model.StoreSet(buffer[:0])
+	for index := range r.entries {
+		entry := &r.entries[index]
+		if entry.err != nil || r.queries[index].StoresOf != nil || entry.stores.FindShard(shard) == nil {
 			continue
 		}
-		stores := entry.stores.FindShard(status.shard)
-		if stores == nil {
-			continue
-		}
+		stores := r.revision.RemoveStores(entry.stores.FindShard(shard), r.cuts.Unavailable)
 		if stores.IsWhole() {
-			return status.GetFingerprint()
+			return status.HashStores(stores.All)
 		}
 		storeIndexes.AddAll(model.StoreSet(stores.All))
 	}
-	return status.HashStores(storeIndexes)
+	return status.HashStores(sums.Bitmap(storeIndexes))
 }

@@ -1,11 +1,10 @@
-// Package reader holds the derived data of the whole chain from which one node answers pages. It follows the confirmed
-// cuts of every shard through frames (package cut). A frame is a list of sections, one for each Part.
 package reader
 
 import (
 	"context"
 
 	"github.com/storesum/storesum/internal/aggregator/cut"
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/chain"
@@ -16,7 +15,8 @@ type OwnedCut struct {
 	Cut    *cut.Cut
 	Layout *layout.Layout
 	// Sums has the gaps of the cut's conflicts. It still has the cells of the cut's unavailable stores.
-	Sums *sums.Snapshot
+	Sums  *sums.Snapshot
+	State *coverage.ShardState
 }
 
 // Part is one kind of optional derived data, such as the cohorts' sums or the store image. It labels its data of each
@@ -24,6 +24,7 @@ type OwnedCut struct {
 // Part may drop a shard at any time, and load it again through Owners.
 type Part interface {
 	// AppendChanges runs on the sealer, without the node's mutex. An error leaves the Part's section out of the frame.
+	// After an edit of the catalog, base, next and the reader can each have another layout.
 	AppendChanges(section []byte, base, next *OwnedCut) ([]byte, error)
 	// StageChanges decodes a section, without the node's mutex. It changes nothing, since the frame may be dropped.
 	StageChanges(shard chain.ShardCode, section []byte) (staged any, byteCount int, err error)
@@ -47,6 +48,8 @@ type Part interface {
 // Owners gives one Part access to the replicas.
 type Owners interface {
 	GetLayout() *layout.Layout
+	// ListCuts returns, by shard, the cut of the last frame that was applied, or a zero id.
+	ListCuts() []cut.ID
 	// Load calls ServeLoad on one replica of shards, which have the same replicas, with the cuts of ids. A Part gets
 	// those from ApplyChanges, and keeps the changes that follow them until the reply has arrived.
 	Load(ctx context.Context, shards []chain.ShardCode, ids []cut.ID, request []byte) ([]byte, error)

@@ -9,6 +9,7 @@
 package querypb
 
 import (
+	wire "github.com/storesum/storesum/internal/wire"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -377,30 +378,80 @@ func (x *Top) GetLimit() uint32 {
 	return 0
 }
 
+// Cut is a cut.ID.
+type Cut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cut) Reset() {
+	*x = Cut{}
+	mi := &file_subquery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cut) ProtoMessage() {}
+
+func (x *Cut) ProtoReflect() protoreflect.Message {
+	mi := &file_subquery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cut.ProtoReflect.Descriptor instead.
+func (*Cut) Descriptor() ([]byte, []int) {
+	return file_subquery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Cut) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Cut) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChainRevision uint64                 `protobuf:"varint,1,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
-	// Each is an encoded Spec, which is the key of its cached plan. Empty: the request asks only for the statuses of the
-	// shards, without a read barrier.
+	// Each is an encoded Spec, which is the key of its cached plan.
 	Specs  [][]byte `protobuf:"bytes,2,rep,name=specs,proto3" json:"specs,omitempty"`
 	Shards []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	// Aligned with shards: the fingerprint of the status that the sender has, or 0.
-	KnownFingerprints []uint64 `protobuf:"fixed64,4,rep,packed,name=known_fingerprints,json=knownFingerprints,proto3" json:"known_fingerprints,omitempty"`
-	// The peer passes the read barrier and returns no sums.
-	SkipsScan bool `protobuf:"varint,5,opt,name=skips_scan,json=skipsScan,proto3" json:"skips_scan,omitempty"`
-	// The peer retains its snapshots for a later request of the same batch.
-	PinsSnapshots bool `protobuf:"varint,6,opt,name=pins_snapshots,json=pinsSnapshots,proto3" json:"pins_snapshots,omitempty"`
-	// The known statuses have passed a read barrier of this batch. A peer that has their snapshots reads those.
-	ReadsKnownSnapshots bool `protobuf:"varint,7,opt,name=reads_known_snapshots,json=readsKnownSnapshots,proto3" json:"reads_known_snapshots,omitempty"`
-	// Aligned with shards: the gap_fingerprint of the status that the sender has, or 0.
-	KnownGapFingerprints []uint64 `protobuf:"fixed64,8,rep,packed,name=known_gap_fingerprints,json=knownGapFingerprints,proto3" json:"known_gap_fingerprints,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The incarnation and the sequence of the cut of each of shards.
+	Cuts []uint64 `protobuf:"fixed64,4,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
+	// The stores that the answer omits, as a bitmap: code c is bit c % 64 of word c / 64.
+	UnavailableStores []uint64 `protobuf:"varint,5,rep,packed,name=unavailable_stores,json=unavailableStores,proto3" json:"unavailable_stores,omitempty"`
+	// Bit i asks for Sums.left_out of specs[i].
+	LeftOutSpecs uint32 `protobuf:"varint,6,opt,name=left_out_specs,json=leftOutSpecs,proto3" json:"left_out_specs,omitempty"`
+	// An earlier round of the batch has been answered, so the peer does not refuse this one for its backlog.
+	IsFollowUp    bool `protobuf:"varint,7,opt,name=is_follow_up,json=isFollowUp,proto3" json:"is_follow_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_subquery_proto_msgTypes[3]
+	mi := &file_subquery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +463,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[3]
+	mi := &file_subquery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +476,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{3}
+	return file_subquery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetChainRevision() uint64 {
@@ -449,62 +500,48 @@ func (x *Request) GetShards() []uint32 {
 	return nil
 }
 
-func (x *Request) GetKnownFingerprints() []uint64 {
+func (x *Request) GetCuts() []uint64 {
 	if x != nil {
-		return x.KnownFingerprints
+		return x.Cuts
 	}
 	return nil
 }
 
-func (x *Request) GetSkipsScan() bool {
+func (x *Request) GetUnavailableStores() []uint64 {
 	if x != nil {
-		return x.SkipsScan
-	}
-	return false
-}
-
-func (x *Request) GetPinsSnapshots() bool {
-	if x != nil {
-		return x.PinsSnapshots
-	}
-	return false
-}
-
-func (x *Request) GetReadsKnownSnapshots() bool {
-	if x != nil {
-		return x.ReadsKnownSnapshots
-	}
-	return false
-}
-
-func (x *Request) GetKnownGapFingerprints() []uint64 {
-	if x != nil {
-		return x.KnownGapFingerprints
+		return x.UnavailableStores
 	}
 	return nil
+}
+
+func (x *Request) GetLeftOutSpecs() uint32 {
+	if x != nil {
+		return x.LeftOutSpecs
+	}
+	return 0
+}
+
+func (x *Request) GetIsFollowUp() bool {
+	if x != nil {
+		return x.IsFollowUp
+	}
+	return false
 }
 
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the node refuses the whole request. No other field is then set.
 	Refusal *Refusal `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Aligned with Request.shards: an encoded ShardStatus, or empty if the sender's fingerprint matches.
-	Statuses [][]byte `protobuf:"bytes,2,rep,name=statuses,proto3" json:"statuses,omitempty"`
-	// A bitmap of store codes: code c is bit c % 64 of word c / 64.
-	UnavailableStores []uint64 `protobuf:"varint,3,rep,packed,name=unavailable_stores,json=unavailableStores,proto3" json:"unavailable_stores,omitempty"`
-	// Aligned with Request.specs, or empty if nothing was scanned.
-	Sums               []*Sums `protobuf:"bytes,4,rep,name=sums,proto3" json:"sums,omitempty"`
-	BarrierNanoseconds int64   `protobuf:"varint,5,opt,name=barrier_nanoseconds,json=barrierNanoseconds,proto3" json:"barrier_nanoseconds,omitempty"`
-	QueueNanoseconds   int64   `protobuf:"varint,6,opt,name=queue_nanoseconds,json=queueNanoseconds,proto3" json:"queue_nanoseconds,omitempty"`
-	// Aligned with Request.shards: an encoded GapList, or empty if the sender's gap fingerprint matches.
-	GapLists      [][]byte `protobuf:"bytes,7,rep,name=gap_lists,json=gapLists,proto3" json:"gap_lists,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Aligned with Request.specs.
+	Sums             []*Sums `protobuf:"bytes,2,rep,name=sums,proto3" json:"sums,omitempty"`
+	QueueNanoseconds int64   `protobuf:"varint,3,opt,name=queue_nanoseconds,json=queueNanoseconds,proto3" json:"queue_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_subquery_proto_msgTypes[4]
+	mi := &file_subquery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +553,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[4]
+	mi := &file_subquery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,26 +566,12 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{4}
+	return file_subquery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Response) GetRefusal() *Refusal {
 	if x != nil {
 		return x.Refusal
-	}
-	return nil
-}
-
-func (x *Response) GetStatuses() [][]byte {
-	if x != nil {
-		return x.Statuses
-	}
-	return nil
-}
-
-func (x *Response) GetUnavailableStores() []uint64 {
-	if x != nil {
-		return x.UnavailableStores
 	}
 	return nil
 }
@@ -560,25 +583,11 @@ func (x *Response) GetSums() []*Sums {
 	return nil
 }
 
-func (x *Response) GetBarrierNanoseconds() int64 {
-	if x != nil {
-		return x.BarrierNanoseconds
-	}
-	return 0
-}
-
 func (x *Response) GetQueueNanoseconds() int64 {
 	if x != nil {
 		return x.QueueNanoseconds
 	}
 	return 0
-}
-
-func (x *Response) GetGapLists() [][]byte {
-	if x != nil {
-		return x.GapLists
-	}
-	return nil
 }
 
 // Sums is the outcome of one Spec.
@@ -587,11 +596,11 @@ type Sums struct {
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// An encoded table, or empty if the Spec selects none of the shards.
 	Table []byte `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
-	// A bitmap of store codes.
-	PostedLateStores []uint64 `protobuf:"varint,3,rep,packed,name=posted_late_stores,json=postedLateStores,proto3" json:"posted_late_stores,omitempty"`
-	// A sale was posted across an end of the range.
-	IsPostedAcross bool `protobuf:"varint,4,opt,name=is_posted_across,json=isPostedAcross,proto3" json:"is_posted_across,omitempty"`
-	// One for each comparison.
+	// A bitmap of the stores with a cell of several days in a range.
+	SpanStores []uint64 `protobuf:"varint,3,rep,packed,name=span_stores,json=spanStores,proto3" json:"span_stores,omitempty"`
+	// Such a cell crosses an end of its range.
+	HasCrossingSpan bool `protobuf:"varint,4,opt,name=has_crossing_span,json=hasCrossingSpan,proto3" json:"has_crossing_span,omitempty"`
+	// One for each comparison, if the request asks for them.
 	LeftOut       []*LeftOutStores `protobuf:"bytes,5,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -599,7 +608,7 @@ type Sums struct {
 
 func (x *Sums) Reset() {
 	*x = Sums{}
-	mi := &file_subquery_proto_msgTypes[5]
+	mi := &file_subquery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +620,7 @@ func (x *Sums) String() string {
 func (*Sums) ProtoMessage() {}
 
 func (x *Sums) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[5]
+	mi := &file_subquery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +633,7 @@ func (x *Sums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sums.ProtoReflect.Descriptor instead.
 func (*Sums) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{5}
+	return file_subquery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Sums) GetRefusal() *Refusal {
@@ -641,16 +650,16 @@ func (x *Sums) GetTable() []byte {
 	return nil
 }
 
-func (x *Sums) GetPostedLateStores() []uint64 {
+func (x *Sums) GetSpanStores() []uint64 {
 	if x != nil {
-		return x.PostedLateStores
+		return x.SpanStores
 	}
 	return nil
 }
 
-func (x *Sums) GetIsPostedAcross() bool {
+func (x *Sums) GetHasCrossingSpan() bool {
 	if x != nil {
-		return x.IsPostedAcross
+		return x.HasCrossingSpan
 	}
 	return false
 }
@@ -675,7 +684,7 @@ type LeftOutStores struct {
 
 func (x *LeftOutStores) Reset() {
 	*x = LeftOutStores{}
-	mi := &file_subquery_proto_msgTypes[6]
+	mi := &file_subquery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +696,7 @@ func (x *LeftOutStores) String() string {
 func (*LeftOutStores) ProtoMessage() {}
 
 func (x *LeftOutStores) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[6]
+	mi := &file_subquery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +709,7 @@ func (x *LeftOutStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftOutStores.ProtoReflect.Descriptor instead.
 func (*LeftOutStores) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{6}
+	return file_subquery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeftOutStores) GetUncompared() []uint64 {
@@ -727,7 +736,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_subquery_proto_msgTypes[7]
+	mi := &file_subquery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +748,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[7]
+	mi := &file_subquery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +761,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{7}
+	return file_subquery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refusal) GetCode() string {
@@ -769,131 +778,38 @@ func (x *Refusal) GetMessage() string {
 	return ""
 }
 
-// ShardStatus is what coverage needs from one snapshot. A store index is a position in the shard's ascending codes.
-type ShardStatus struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// By store index.
-	Versions        []uint64 `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	ReleasedThrough []int64  `protobuf:"varint,2,rep,packed,name=released_through,json=releasedThrough,proto3" json:"released_through,omitempty"`
-	// Store index, first day and last day of each range.
-	Withholding []int32 `protobuf:"varint,3,rep,packed,name=withholding,proto3" json:"withholding,omitempty"`
-	// The fingerprint of the shard's encoded GapList, or 0 if that is empty.
-	GapFingerprint uint64 `protobuf:"fixed64,4,opt,name=gap_fingerprint,json=gapFingerprint,proto3" json:"gap_fingerprint,omitempty"`
-	// Store indexes.
-	PendingReturns []int32 `protobuf:"varint,5,rep,packed,name=pending_returns,json=pendingReturns,proto3" json:"pending_returns,omitempty"`
-	// By store index: the first day that the store recorded, or 65536 if there is none.
-	FirstDays []int32 `protobuf:"varint,6,rep,packed,name=first_days,json=firstDays,proto3" json:"first_days,omitempty"`
-	// Those of pending_returns whose gateway does not list the returns' days in withholding.
-	UndatedReturns []int32 `protobuf:"varint,7,rep,packed,name=undated_returns,json=undatedReturns,proto3" json:"undated_returns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *ShardStatus) Reset() {
-	*x = ShardStatus{}
-	mi := &file_subquery_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardStatus) ProtoMessage() {}
-
-func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
-func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *ShardStatus) GetVersions() []uint64 {
-	if x != nil {
-		return x.Versions
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetReleasedThrough() []int64 {
-	if x != nil {
-		return x.ReleasedThrough
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetWithholding() []int32 {
-	if x != nil {
-		return x.Withholding
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetGapFingerprint() uint64 {
-	if x != nil {
-		return x.GapFingerprint
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetPendingReturns() []int32 {
-	if x != nil {
-		return x.PendingReturns
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetFirstDays() []int32 {
-	if x != nil {
-		return x.FirstDays
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetUndatedReturns() []int32 {
-	if x != nil {
-		return x.UndatedReturns
-	}
-	return nil
-}
-
-// GapList holds the gaps of one snapshot. It grows with the history, and changes far less often than ShardStatus.
-type GapList struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Store index, first day, last day and reason of each gap.
-	Entries []int32 `protobuf:"varint,1,rep,packed,name=entries,proto3" json:"entries,omitempty"`
-	// Store index, first day, last day, product, is_unconditional, both halves of complete_members (low first) and kind
-	// of each Caveat.
-	Caveats       []int32 `protobuf:"varint,2,rep,packed,name=caveats,proto3" json:"caveats,omitempty"`
+// Frame takes a reader's data of one shard from one cut to the next.
+type Frame struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StoreCount uint32                 `protobuf:"varint,1,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	// The stores whose state differs from that in the base, ascending.
+	Stores []*StoreState `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	// Later stores than store_count are empty, and otherwise unavailable.
+	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// A bound on the absolute value of any sum of the shard.
+	Magnitude float64 `protobuf:"fixed64,4,opt,name=magnitude,proto3" json:"magnitude,omitempty"`
+	// Bounds on the days that cells of several days cover. span_end is exclusive.
+	SpanStart     int32      `protobuf:"varint,5,opt,name=span_start,json=spanStart,proto3" json:"span_start,omitempty"`
+	SpanEnd       int32      `protobuf:"varint,6,opt,name=span_end,json=spanEnd,proto3" json:"span_end,omitempty"`
+	Sections      []*Section `protobuf:"bytes,7,rep,name=sections,proto3" json:"sections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GapList) Reset() {
-	*x = GapList{}
+func (x *Frame) Reset() {
+	*x = Frame{}
 	mi := &file_subquery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GapList) String() string {
+func (x *Frame) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GapList) ProtoMessage() {}
+func (*Frame) ProtoMessage() {}
 
-func (x *GapList) ProtoReflect() protoreflect.Message {
+func (x *Frame) ProtoReflect() protoreflect.Message {
 	mi := &file_subquery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -905,30 +821,359 @@ func (x *GapList) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GapList.ProtoReflect.Descriptor instead.
-func (*GapList) Descriptor() ([]byte, []int) {
+// Deprecated: Use Frame.ProtoReflect.Descriptor instead.
+func (*Frame) Descriptor() ([]byte, []int) {
 	return file_subquery_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *GapList) GetEntries() []int32 {
+func (x *Frame) GetStoreCount() uint32 {
 	if x != nil {
-		return x.Entries
+		return x.StoreCount
+	}
+	return 0
+}
+
+func (x *Frame) GetStores() []*StoreState {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
 
-func (x *GapList) GetCaveats() []int32 {
+func (x *Frame) GetIsComplete() bool {
 	if x != nil {
-		return x.Caveats
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *Frame) GetMagnitude() float64 {
+	if x != nil {
+		return x.Magnitude
+	}
+	return 0
+}
+
+func (x *Frame) GetSpanStart() int32 {
+	if x != nil {
+		return x.SpanStart
+	}
+	return 0
+}
+
+func (x *Frame) GetSpanEnd() int32 {
+	if x != nil {
+		return x.SpanEnd
+	}
+	return 0
+}
+
+func (x *Frame) GetSections() []*Section {
+	if x != nil {
+		return x.Sections
 	}
 	return nil
+}
+
+type StoreState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position in the shard's ascending codes.
+	Index         uint32         `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Summary       *wire.Summary  `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	IsUnavailable bool           `protobuf:"varint,3,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	RestoreEpoch  uint64         `protobuf:"varint,4,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
+	Conflict      *wire.DayRange `protobuf:"bytes,5,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// The first day with cells, or 65536. It is set only if summary has no recording_since.
+	FirstCellDay  int32 `protobuf:"varint,6,opt,name=first_cell_day,json=firstCellDay,proto3" json:"first_cell_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreState) Reset() {
+	*x = StoreState{}
+	mi := &file_subquery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreState) ProtoMessage() {}
+
+func (x *StoreState) ProtoReflect() protoreflect.Message {
+	mi := &file_subquery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
+func (*StoreState) Descriptor() ([]byte, []int) {
+	return file_subquery_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StoreState) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *StoreState) GetSummary() *wire.Summary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *StoreState) GetIsUnavailable() bool {
+	if x != nil {
+		return x.IsUnavailable
+	}
+	return false
+}
+
+func (x *StoreState) GetRestoreEpoch() uint64 {
+	if x != nil {
+		return x.RestoreEpoch
+	}
+	return 0
+}
+
+func (x *StoreState) GetConflict() *wire.DayRange {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
+func (x *StoreState) GetFirstCellDay() int32 {
+	if x != nil {
+		return x.FirstCellDay
+	}
+	return 0
+}
+
+// Section holds the changes of one of a reader's parts.
+type Section struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Part          uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	Changes       []byte                 `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Section) Reset() {
+	*x = Section{}
+	mi := &file_subquery_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Section) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Section) ProtoMessage() {}
+
+func (x *Section) ProtoReflect() protoreflect.Message {
+	mi := &file_subquery_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Section.ProtoReflect.Descriptor instead.
+func (*Section) Descriptor() ([]byte, []int) {
+	return file_subquery_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Section) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Section) GetChanges() []byte {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// LoadRequest starts a part's load or, with a handle, continues it.
+type LoadRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Part   uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	Shards []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// Aligned with shards.
+	Cuts          []*Cut `protobuf:"bytes,3,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Body          []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	Handle        uint64 `protobuf:"fixed64,5,opt,name=handle,proto3" json:"handle,omitempty"`
+	Offset        uint64 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
+	ChainRevision uint64 `protobuf:"varint,7,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadRequest) Reset() {
+	*x = LoadRequest{}
+	mi := &file_subquery_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadRequest) ProtoMessage() {}
+
+func (x *LoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_subquery_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
+func (*LoadRequest) Descriptor() ([]byte, []int) {
+	return file_subquery_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LoadRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *LoadRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *LoadRequest) GetCuts() []*Cut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *LoadRequest) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *LoadRequest) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
+func (x *LoadRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *LoadRequest) GetChainRevision() uint64 {
+	if x != nil {
+		return x.ChainRevision
+	}
+	return 0
+}
+
+type LoadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of the whole reply.
+	Size          uint64 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Chunk         []byte `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Handle        uint64 `protobuf:"fixed64,3,opt,name=handle,proto3" json:"handle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadResponse) Reset() {
+	*x = LoadResponse{}
+	mi := &file_subquery_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadResponse) ProtoMessage() {}
+
+func (x *LoadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_subquery_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
+func (*LoadResponse) Descriptor() ([]byte, []int) {
+	return file_subquery_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LoadResponse) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *LoadResponse) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *LoadResponse) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
 }
 
 var File_subquery_proto protoreflect.FileDescriptor
 
 const file_subquery_proto_rawDesc = "" +
 	"\n" +
-	"\x0esubquery.proto\x12\x11storesum.query.v1\"\xf0\x06\n" +
+	"\x0esubquery.proto\x12\x11storesum.query.v1\x1a\vstate.proto\"\xf0\x06\n" +
 	"\x04Spec\x12\x1b\n" +
 	"\tfirst_day\x18\x01 \x01(\x05R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x02 \x01(\x05R\alastDay\x12\x1e\n" +
@@ -969,32 +1214,29 @@ const file_subquery_proto_rawDesc = "" +
 	"\n" +
 	"descending\x18\x03 \x01(\bR\n" +
 	"descending\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xc9\x02\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"C\n" +
+	"\x03Cut\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe9\x01\n" +
 	"\aRequest\x12%\n" +
 	"\x0echain_revision\x18\x01 \x01(\x04R\rchainRevision\x12\x14\n" +
 	"\x05specs\x18\x02 \x03(\fR\x05specs\x12\x16\n" +
-	"\x06shards\x18\x03 \x03(\rR\x06shards\x12-\n" +
-	"\x12known_fingerprints\x18\x04 \x03(\x06R\x11knownFingerprints\x12\x1d\n" +
-	"\n" +
-	"skips_scan\x18\x05 \x01(\bR\tskipsScan\x12%\n" +
-	"\x0epins_snapshots\x18\x06 \x01(\bR\rpinsSnapshots\x122\n" +
-	"\x15reads_known_snapshots\x18\a \x01(\bR\x13readsKnownSnapshots\x124\n" +
-	"\x16known_gap_fingerprints\x18\b \x03(\x06R\x14knownGapFingerprintsJ\x04\b\t\x10\n" +
-	"J\x04\b\n" +
-	"\x10\v\"\xb9\x02\n" +
+	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x12\n" +
+	"\x04cuts\x18\x04 \x03(\x06R\x04cuts\x12-\n" +
+	"\x12unavailable_stores\x18\x05 \x03(\x04R\x11unavailableStores\x12$\n" +
+	"\x0eleft_out_specs\x18\x06 \x01(\rR\fleftOutSpecs\x12 \n" +
+	"\fis_follow_up\x18\a \x01(\bR\n" +
+	"isFollowUp\"\x9a\x01\n" +
 	"\bResponse\x124\n" +
-	"\arefusal\x18\x01 \x01(\v2\x1a.storesum.query.v1.RefusalR\arefusal\x12\x1a\n" +
-	"\bstatuses\x18\x02 \x03(\fR\bstatuses\x12-\n" +
-	"\x12unavailable_stores\x18\x03 \x03(\x04R\x11unavailableStores\x12+\n" +
-	"\x04sums\x18\x04 \x03(\v2\x17.storesum.query.v1.SumsR\x04sums\x12/\n" +
-	"\x13barrier_nanoseconds\x18\x05 \x01(\x03R\x12barrierNanoseconds\x12+\n" +
-	"\x11queue_nanoseconds\x18\x06 \x01(\x03R\x10queueNanoseconds\x12\x1b\n" +
-	"\tgap_lists\x18\a \x03(\fR\bgapListsJ\x04\b\b\x10\t\"\xe7\x01\n" +
+	"\arefusal\x18\x01 \x01(\v2\x1a.storesum.query.v1.RefusalR\arefusal\x12+\n" +
+	"\x04sums\x18\x02 \x03(\v2\x17.storesum.query.v1.SumsR\x04sums\x12+\n" +
+	"\x11queue_nanoseconds\x18\x03 \x01(\x03R\x10queueNanoseconds\"\xdc\x01\n" +
 	"\x04Sums\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.storesum.query.v1.RefusalR\arefusal\x12\x14\n" +
-	"\x05table\x18\x02 \x01(\fR\x05table\x12,\n" +
-	"\x12posted_late_stores\x18\x03 \x03(\x04R\x10postedLateStores\x12(\n" +
-	"\x10is_posted_across\x18\x04 \x01(\bR\x0eisPostedAcross\x12;\n" +
+	"\x05table\x18\x02 \x01(\fR\x05table\x12\x1f\n" +
+	"\vspan_stores\x18\x03 \x03(\x04R\n" +
+	"spanStores\x12*\n" +
+	"\x11has_crossing_span\x18\x04 \x01(\bR\x0fhasCrossingSpan\x12;\n" +
 	"\bleft_out\x18\x05 \x03(\v2 .storesum.query.v1.LeftOutStoresR\aleftOut\"Z\n" +
 	"\rLeftOutStores\x12\x1e\n" +
 	"\n" +
@@ -1004,18 +1246,40 @@ const file_subquery_proto_rawDesc = "" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessageJ\x04\b\x01\x10\x02\"\x90\x02\n" +
-	"\vShardStatus\x12\x1a\n" +
-	"\bversions\x18\x01 \x03(\x04R\bversions\x12)\n" +
-	"\x10released_through\x18\x02 \x03(\x03R\x0freleasedThrough\x12 \n" +
-	"\vwithholding\x18\x03 \x03(\x05R\vwithholding\x12'\n" +
-	"\x0fgap_fingerprint\x18\x04 \x01(\x06R\x0egapFingerprint\x12'\n" +
-	"\x0fpending_returns\x18\x05 \x03(\x05R\x0ependingReturns\x12\x1d\n" +
+	"\x05Frame\x12\x1f\n" +
+	"\vstore_count\x18\x01 \x01(\rR\n" +
+	"storeCount\x125\n" +
+	"\x06stores\x18\x02 \x03(\v2\x1d.storesum.query.v1.StoreStateR\x06stores\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\x12\x1c\n" +
+	"\tmagnitude\x18\x04 \x01(\x01R\tmagnitude\x12\x1d\n" +
 	"\n" +
-	"first_days\x18\x06 \x03(\x05R\tfirstDays\x12'\n" +
-	"\x0fundated_returns\x18\a \x03(\x05R\x0eundatedReturns\"=\n" +
-	"\aGapList\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\x05R\aentries\x12\x18\n" +
-	"\acaveats\x18\x02 \x03(\x05R\acaveatsB4Z2github.com/storesum/storesum/internal/wire/querypbb\x06proto3"
+	"span_start\x18\x05 \x01(\x05R\tspanStart\x12\x19\n" +
+	"\bspan_end\x18\x06 \x01(\x05R\aspanEnd\x126\n" +
+	"\bsections\x18\a \x03(\v2\x1a.storesum.query.v1.SectionR\bsections\"\xf7\x01\n" +
+	"\n" +
+	"StoreState\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12.\n" +
+	"\asummary\x18\x02 \x01(\v2\x14.storesum.v1.SummaryR\asummary\x12%\n" +
+	"\x0eis_unavailable\x18\x03 \x01(\bR\risUnavailable\x12#\n" +
+	"\rrestore_epoch\x18\x04 \x01(\x04R\frestoreEpoch\x121\n" +
+	"\bconflict\x18\x05 \x01(\v2\x15.storesum.v1.DayRangeR\bconflict\x12$\n" +
+	"\x0efirst_cell_day\x18\x06 \x01(\x05R\ffirstCellDay\"7\n" +
+	"\aSection\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x18\n" +
+	"\achanges\x18\x02 \x01(\fR\achanges\"\xd0\x01\n" +
+	"\vLoadRequest\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12*\n" +
+	"\x04cuts\x18\x03 \x03(\v2\x16.storesum.query.v1.CutR\x04cuts\x12\x12\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\x12\x16\n" +
+	"\x06handle\x18\x05 \x01(\x06R\x06handle\x12\x16\n" +
+	"\x06offset\x18\x06 \x01(\x04R\x06offset\x12%\n" +
+	"\x0echain_revision\x18\a \x01(\x04R\rchainRevision\"P\n" +
+	"\fLoadResponse\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x14\n" +
+	"\x05chunk\x18\x02 \x01(\fR\x05chunk\x12\x16\n" +
+	"\x06handle\x18\x03 \x01(\x06R\x06handleB4Z2github.com/storesum/storesum/internal/wire/querypbb\x06proto3"
 
 var (
 	file_subquery_proto_rawDescOnce sync.Once
@@ -1029,31 +1293,42 @@ func file_subquery_proto_rawDescGZIP() []byte {
 	return file_subquery_proto_rawDescData
 }
 
-var file_subquery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_subquery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_subquery_proto_goTypes = []any{
 	(*Spec)(nil),            // 0: storesum.query.v1.Spec
 	(*AttributeFilter)(nil), // 1: storesum.query.v1.AttributeFilter
 	(*Top)(nil),             // 2: storesum.query.v1.Top
-	(*Request)(nil),         // 3: storesum.query.v1.Request
-	(*Response)(nil),        // 4: storesum.query.v1.Response
-	(*Sums)(nil),            // 5: storesum.query.v1.Sums
-	(*LeftOutStores)(nil),   // 6: storesum.query.v1.LeftOutStores
-	(*Refusal)(nil),         // 7: storesum.query.v1.Refusal
-	(*ShardStatus)(nil),     // 8: storesum.query.v1.ShardStatus
-	(*GapList)(nil),         // 9: storesum.query.v1.GapList
+	(*Cut)(nil),             // 3: storesum.query.v1.Cut
+	(*Request)(nil),         // 4: storesum.query.v1.Request
+	(*Response)(nil),        // 5: storesum.query.v1.Response
+	(*Sums)(nil),            // 6: storesum.query.v1.Sums
+	(*LeftOutStores)(nil),   // 7: storesum.query.v1.LeftOutStores
+	(*Refusal)(nil),         // 8: storesum.query.v1.Refusal
+	(*Frame)(nil),           // 9: storesum.query.v1.Frame
+	(*StoreState)(nil),      // 10: storesum.query.v1.StoreState
+	(*Section)(nil),         // 11: storesum.query.v1.Section
+	(*LoadRequest)(nil),     // 12: storesum.query.v1.LoadRequest
+	(*LoadResponse)(nil),    // 13: storesum.query.v1.LoadResponse
+	(*wire.Summary)(nil),    // 14: storesum.v1.Summary
+	(*wire.DayRange)(nil),   // 15: storesum.v1.DayRange
 }
 var file_subquery_proto_depIdxs = []int32{
-	2, // 0: storesum.query.v1.Spec.top:type_name -> storesum.query.v1.Top
-	1, // 1: storesum.query.v1.Spec.attribute_filters:type_name -> storesum.query.v1.AttributeFilter
-	7, // 2: storesum.query.v1.Response.refusal:type_name -> storesum.query.v1.Refusal
-	5, // 3: storesum.query.v1.Response.sums:type_name -> storesum.query.v1.Sums
-	7, // 4: storesum.query.v1.Sums.refusal:type_name -> storesum.query.v1.Refusal
-	6, // 5: storesum.query.v1.Sums.left_out:type_name -> storesum.query.v1.LeftOutStores
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: storesum.query.v1.Spec.top:type_name -> storesum.query.v1.Top
+	1,  // 1: storesum.query.v1.Spec.attribute_filters:type_name -> storesum.query.v1.AttributeFilter
+	8,  // 2: storesum.query.v1.Response.refusal:type_name -> storesum.query.v1.Refusal
+	6,  // 3: storesum.query.v1.Response.sums:type_name -> storesum.query.v1.Sums
+	8,  // 4: storesum.query.v1.Sums.refusal:type_name -> storesum.query.v1.Refusal
+	7,  // 5: storesum.query.v1.Sums.left_out:type_name -> storesum.query.v1.LeftOutStores
+	10, // 6: storesum.query.v1.Frame.stores:type_name -> storesum.query.v1.StoreState
+	11, // 7: storesum.query.v1.Frame.sections:type_name -> storesum.query.v1.Section
+	14, // 8: storesum.query.v1.StoreState.summary:type_name -> storesum.v1.Summary
+	15, // 9: storesum.query.v1.StoreState.conflict:type_name -> storesum.v1.DayRange
+	3,  // 10: storesum.query.v1.LoadRequest.cuts:type_name -> storesum.query.v1.Cut
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_subquery_proto_init() }
@@ -1067,7 +1342,7 @@ func file_subquery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_subquery_proto_rawDesc), len(file_subquery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

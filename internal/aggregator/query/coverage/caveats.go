@@ -42,14 +42,14 @@ func findStoreEntries(entries []int32, width, start, end int) []int32 {
 	return entries[findOffset(start):findOffset(end)]
 }
 
-// listCaveats returns querypb.GapList.Caveats for summaries, which are aligned with codes. Most releases change
+// listCaveats returns Status.caveats for summaries, which are aligned with codes. Most releases change
 // no caveat, so it then returns the list of previous, which may be nil, without a copy.
 func listCaveats(
 	catalog *chain.Catalog, codes []chain.StoreCode, summaries []*wire.Summary, previous *Status,
 ) (entries []int32, isUnchanged bool) {
 	var old, current []int32
 	if previous != nil {
-		old, isUnchanged = previous.gaps.caveats, true
+		old, isUnchanged = previous.caveats, true
 	}
 	for index, start, end := 0, 0, 0; index < len(summaries); index, start = index+1, end {
 		end += caveatWidth * sort.Search((len(old)-start)/caveatWidth, func(entry int) bool {
@@ -93,7 +93,7 @@ func (v *View) ListProductCaveats(scope *layout.Scope) (caveats []layout.Caveat)
 		if v.statuses[stores.Code] == nil {
 			continue
 		}
-		for entry := range slices.Chunk(v.statuses[stores.Code].gaps.productCaveats, caveatWidth) {
+		for entry := range slices.Chunk(v.statuses[stores.Code].productCaveats, caveatWidth) {
 			days, member := getEntryDays(entry), stores.FindMember(entry[0])
 			if member != nil && slices.ContainsFunc(scope.Ranges, days.Overlaps) &&
 				!v.unavailable.Contains(v.layout.Shards[stores.Code].Stores[entry[0]]) {
@@ -157,7 +157,7 @@ func (v *View) appendUnverifiedParts(
 ) []cell.DayRange {
 	store := &v.layout.StoreLayouts[code]
 	storeIndex := int(store.IndexInShard)
-	caveats := findStoreEntries(v.statuses[store.Shard].gaps.caveats, caveatWidth, storeIndex, storeIndex+1)
+	caveats := findStoreEntries(v.statuses[store.Shard].caveats, caveatWidth, storeIndex, storeIndex+1)
 	for _, read := range ranges {
 		for offset := 0; offset < len(caveats); offset += caveatWidth {
 			entry := caveats[offset:][:caveatWidth]

@@ -36,7 +36,7 @@ const (
 	dayKindCount
 )
 
-// returnKind says whether a cohort is that of ShardStatus.PendingReturns or of UndatedReturns.
+// returnKind says whether a cohort is that of Status.pendingReturns or of undatedReturns.
 type returnKind int
 
 const (
@@ -156,23 +156,21 @@ func (c *indexChanges) addShard(shard *layout.Shard, old, current *Status) {
 			visit(shard.Stores[entry[0]], entry, isCurrent)
 		})
 	}
-	visitChanges(old.Withholding, current.Withholding, withholdingWidth, c.setWithholding)
-	visitChanges(old.PendingReturns, current.PendingReturns, 1, func(code chain.StoreCode, _ []int32, isMember bool) {
+	visitChanges(old.withholding, current.withholding, withholdingWidth, c.setWithholding)
+	visitChanges(old.pendingReturns, current.pendingReturns, 1, func(code chain.StoreCode, _ []int32, isMember bool) {
 		c.returns.setMember(pendingReturns, code, isMember)
 	})
-	visitChanges(old.UndatedReturns, current.UndatedReturns, 1, func(code chain.StoreCode, _ []int32, isMember bool) {
+	visitChanges(old.undatedReturns, current.undatedReturns, 1, func(code chain.StoreCode, _ []int32, isMember bool) {
 		c.returns.setMember(undatedReturns, code, isMember)
 	})
-	if old.gaps.fingerprint != current.gaps.fingerprint {
-		visitChanges(old.gaps.entries, current.gaps.entries, gapWidth, c.setGap)
-		visitChanges(old.gaps.caveats, current.gaps.caveats, caveatWidth, c.setCaveat)
-	}
+	visitChanges(old.gaps, current.gaps, gapWidth, c.setGap)
+	visitChanges(old.caveats, current.caveats, caveatWidth, c.setCaveat)
 }
 
 // visitChangedEntries visits all old and current entries of each store whose entries differ. An entry has width
 // elements, and both lists ascend by its first, which is the store index.
 func visitChangedEntries(old, current []int32, width int, visit func(entry []int32, isCurrent bool)) {
-	if slices.Equal(old, current) {
+	if len(old) == len(current) && (len(old) == 0 || &old[0] == &current[0] || slices.Equal(old, current)) {
 		return
 	}
 	for index := int32(0); len(old)+len(current) > 0; index++ {
@@ -256,7 +254,7 @@ func (c *indexChanges) moveStore(code chain.StoreCode, before, after storeState)
 	}
 }
 
-// getEntryDays returns the days of an entry of ShardStatus.Withholding, GapList.Entries or GapList.Caveats.
+// getEntryDays returns the days of an entry of Status.withholding, gaps or caveats.
 func getEntryDays(entry []int32) cell.DayRange {
 	return cell.DayRange{First: cell.Day(entry[1]), Last: cell.Day(entry[2])}
 }

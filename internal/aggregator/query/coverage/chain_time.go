@@ -36,6 +36,16 @@ func (t ChainTime) getDeadline() int64 {
 	return t.Clock - int64(releaseAllowance.Seconds())
 }
 
+// findThrough returns the time through which stores that are not behind have released, given the first that they lack.
+// Zones close their hours at different times, so the median stands unless they lack a whole hour before it, or are all
+// past it.
+func (t ChainTime) findThrough(firstUnreleased int64) int64 {
+	if firstUnreleased > t.Median || firstUnreleased <= t.Median-cell.SecondsPerHour {
+		return min(firstUnreleased, t.GetLatest())
+	}
+	return t.Median
+}
+
 // getPlausibleRelease returns released, or 0 if it is in the future. Such a store has a wrong clock, so the real time
 // up to which it has released is unknown.
 func (t ChainTime) getPlausibleRelease(released int64) int64 {
@@ -50,28 +60,15 @@ func NewClockOnlyTime(now time.Time) ChainTime {
 	return ChainTime{now.Truncate(releaseAllowance).Unix(), now.Add(-releaseAllowance).Truncate(time.Hour).Unix()}
 }
 
-// chainMedians is the result of findMedians for statuses.
-type chainMedians struct {
-	statuses     []*Status
-	lower, upper int64
-}
-
-// GetChainTime is NewChainTime, with the medians of the last call if statuses has not changed. It retains statuses.
-func (t *Tracker) GetChainTime(now time.Time, statuses []*Status) ChainTime {
-	medians := t.medians.Load()
-	if medians == nil || !slices.Equal(medians.statuses, statuses) {
-		medians = newChainMedians(statuses)
-		t.medians.Store(medians)
-	}
-	return medians.computeChainTime(now)
-}
+// chainMedians is the result of findMedians.
+type chainMedians struct{ lower, upper int64 }
 
 // NewChainTime returns the time at now of a chain whose shards have statuses. It skips those that are nil.
 func NewChainTime(now time.Time, statuses []*Status) ChainTime {
 	return newChainMedians(statuses).computeChainTime(now)
 }
 
-func newChainMedians(statuses []*Status) *chainMedians {
+func newChainMedians(statuses []*Status) chainMedians {
 	counts := make([]releasedCount, 0, 4*len(statuses))
 	for _, status := range statuses {
 		if status != nil {
@@ -79,10 +76,10 @@ func newChainMedians(statuses []*Status) *chainMedians {
 		}
 	}
 	lower, upper := findMedians(counts)
-	return &chainMedians{statuses, lower, upper}
+	return chainMedians{lower, upper}
 }
 
-func (m *chainMedians) computeChainTime(now time.Time) ChainTime {
+func (m chainMedians) computeChainTime(now time.Time) ChainTime {
 	clock, lower, upper := now.Truncate(releaseAllowance).Unix(), m.lower, m.upper
 	// Of two middle stores the later one counts, unless the aggregator's clock confirms only the earlier one.
 	if upper > clock+maxLeadSeconds && max(lower-clock, clock-lower) <= maxLeadSeconds {

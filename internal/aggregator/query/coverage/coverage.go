@@ -129,11 +129,9 @@ func (b *coverageBuilder) coverScope() (status string, coverage model.Coverage) 
 	if b.scope.First < firstRecordedDay && firstRecordedDay < noRecordedDay {
 		coverage.NoDataBefore = firstRecordedDay.String()
 	}
-	// Zones close their hours at different times, so the median stands unless a current store lacks a whole hour before
-	// it, or every current store is past it.
 	through, rangeEnd := b.now.Median, b.findRangeEnd()
-	if b.hasCurrentStore && (b.firstUnreleased > through || b.firstUnreleased <= through-cell.SecondsPerHour) {
-		through = min(b.firstUnreleased, b.now.GetLatest())
+	if b.hasCurrentStore {
+		through = b.now.findThrough(b.firstUnreleased)
 	}
 	coverage.Through = time.Unix(min(through, rangeEnd), 0).UTC()
 	coverage.HasEnded = b.firstUnreleased == never && rangeEnd <= b.now.GetLatest()

@@ -38,20 +38,21 @@ func runCoverageBenchmarks(b *testing.B, unverifiedDayCount int32) {
 	l, now := layout.New(catalog), cell.Day(today).Time().Add(14*time.Hour).Unix()
 	var statuses []*Status
 	for shard := range chain.ShardCode(len(l.Shards)) {
-		message, gaps, caveats := &querypb.ShardStatus{}, []int32{}, []int32{}
+		status := &Status{}
 		for index, code := range l.Shards[shard].Stores {
-			message.Versions, message.FirstDays = append(message.Versions, 1), append(message.FirstDays, today-5)
-			message.ReleasedThrough = append(message.ReleasedThrough, now-int64(code%160/159)*9*cell.SecondsPerHour)
-			message.Withholding = append(message.Withholding, int32(index), today, today)
+			status.Versions, status.FirstDays = append(status.Versions, 1), append(status.FirstDays, today-5)
+			status.ReleasedThrough = append(status.ReleasedThrough, now-int64(code%160/159)*9*cell.SecondsPerHour)
+			status.withholding = append(status.withholding, int32(index), today, today)
 			for week := range unverifiedDayCount {
 				day := today - 7*week - int32(code%7)
-				caveats = appendCaveats(caveats, int32(index), &wire.Caveat{First: day, Last: day, Kind: wire.Caveat_UNVERIFIED})
+				caveat := &wire.Caveat{First: day, Last: day, Kind: wire.Caveat_UNVERIFIED}
+				status.caveats = appendCaveats(status.caveats, int32(index), caveat)
 			}
 			for day := today - 1 - int32(code%160); day >= today-400; day -= 160 {
-				gaps = append(gaps, int32(index), day, day, int32(wire.Gap_NO_TRANSACTIONS))
+				status.addGap(int32(index), day, day, wire.Gap_NO_TRANSACTIONS)
 			}
 		}
-		statuses = append(statuses, &Status{ShardStatus: message, gaps: newGapList(gaps, caveats)})
+		statuses = append(statuses, status)
 		indexStatus(l, shard, statuses[shard])
 	}
 	for name, spec := range map[string]*querypb.Spec{

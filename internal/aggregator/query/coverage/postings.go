@@ -15,7 +15,6 @@ import (
 )
 
 // LatePostings describes the sales that are booked on another day than their own, where either day is in a range.
-// A store's record of them grows with its history, so the node that scans evaluates it, and no status carries it.
 type LatePostings struct {
 	Stores model.StoreSet
 	// IsAcrossRangeEnd is set if only one of the two days may be in the range.
@@ -91,10 +90,8 @@ func (p *LatePostings) Merge(other LatePostings) {
 	p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || other.IsAcrossRangeEnd
 }
 
-// AddShard adds the postings of stores in the ranges of scope. status must be the local status of cells.
-func (p *LatePostings) AddShard(
-	scope *layout.Scope, stores *layout.ShardSelection, status *Status, cells *storage.ShardSnapshot,
-) error {
+// AddMarks adds the postings that the summaries of stores have in the ranges of scope.
+func (p *LatePostings) AddMarks(scope *layout.Scope, stores *layout.ShardSelection, status *Status) {
 	var buffers [3][16]uint64 // That is enough for most shards.
 	index, marked := status.getPostingIndex(), append(buffers[0][:0], make(sums.Bitmap, len(stores.All))...)
 	for _, days := range scope.Ranges {
@@ -107,25 +104,27 @@ func (p *LatePostings) AddShard(
 				index.crossedDayEnds.findStores(buffers[2][:], inRange, cell.DayRange{First: end, Last: end}),
 				func(word uint64) bool { return word != 0 })
 		}
-		if err := p.addSpanCells(stores, cells, days, scope.RefundsByReturnDate); err != nil {
+	}
+	status.shard.AddCodes(&p.Stores, marked)
+}
+
+// AddSpanCells adds the multi-day cells, which only gateways without a day close have released. Each is booked on its
+// last day. Only an owner has them, and ShardState.SpanDays bounds their days.
+func (p *LatePostings) AddSpanCells(
+	scope *layout.Scope, stores *layout.ShardSelection, cells *storage.ShardSnapshot,
+) error {
+	codes := cells.GetStoreCodes()
+	for _, days := range scope.Ranges {
+		err := cells.VisitSpanCells(days.First, days.Last, false, func(span *storage.SpanCell) {
+			isRead := span.View == cell.ViewPartition || scope.RefundsByReturnDate
+			if isRead && stores.FindMember(int32(span.StoreIndex)) != nil {
+				p.Stores.Add(codes[span.StoreIndex])
+				p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || span.Day < days.First || span.LastDay() > days.Last
+			}
+		})
+		if err != nil {
 			return err
 		}
 	}
-	status.shard.AddCodes(&p.Stores, marked)
 	return nil
-}
-
-// addSpanCells adds the multi-day cells, which only gateways without a day close release. Each is booked on its last
-// day.
-func (p *LatePostings) addSpanCells(
-	stores *layout.ShardSelection, cells *storage.ShardSnapshot, days cell.DayRange, refundsByReturnDate bool,
-) error {
-	codes := cells.GetStoreCodes()
-	return cells.VisitSpanCells(days.First, days.Last, false, func(span *storage.SpanCell) {
-		isRead := span.View == cell.ViewPartition || refundsByReturnDate
-		if isRead && stores.FindMember(int32(span.StoreIndex)) != nil {
-			p.Stores.Add(codes[span.StoreIndex])
-			p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || span.Day < days.First || span.LastDay() > days.Last
-		}
-	})
 }

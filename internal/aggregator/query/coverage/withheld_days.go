@@ -14,7 +14,7 @@ func (t *Tracker) ListWithheldDays(statuses []*Status, withholding model.StoreSe
 		if status == nil {
 			continue
 		}
-		for entry := range slices.Chunk(status.Withholding, withholdingWidth) {
+		for entry := range slices.Chunk(status.withholding, withholdingWidth) {
 			code, days := t.layout.Shards[shard].Stores[entry[0]], getEntryDays(entry)
 			if withholding.Contains(code) && days.First <= cell.MaxDay {
 				id := t.layout.Catalog.Stores[code].ID

@@ -47,11 +47,6 @@ func (m *MemoryReservation) CheckLimits() error {
 	return m.request.CheckMemory()
 }
 
-// MayBeLarge reports whether the plan's table can exceed largeTableBytes.
-func (p *Plan) MayBeLarge() bool {
-	return p.estimateRecordCount() > largeTableBytes/max(1, 8*p.recordSize)
-}
-
 func (m *MemoryReservation) IsLarge() bool { return m.usedBytes.Load() > largeTableBytes }
 
 // ReplaceWithResult counts result, which may be nil, in place of the tables that it was built from.

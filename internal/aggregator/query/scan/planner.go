@@ -105,12 +105,6 @@ func (p *Planner) PlanQuery(r *ResolvedQuery, chainTime, overdueThrough int64) (
 	return p.GetPlan(encoded)
 }
 
-// PlanWholeChain returns a plan that selects every store, and allows any of them to be unavailable.
-func (p *Planner) PlanWholeChain() *Plan {
-	plan, _ := p.GetPlan(encodeSpec(&querypb.Spec{AllowPartial: true})) // That spec is valid in every layout.
-	return plan
-}
-
 // GetPlan returns the plan of an encoded querypb.Spec, or ErrInvalidSpec.
 func (p *Planner) GetPlan(encodedSpec []byte) (*Plan, error) {
 	cached := p.plans.GetValue(encodedSpec, func() (*Plan, int) {

@@ -1,0 +1,220 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/cut"
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// publicationTimeout bounds the wait for a cut that this replica has yet to publish. A quorum can confirm one first.
+const publicationTimeout = 200 * time.Millisecond
+
+// ErrCutNotKept means that a replica has released a cut, has not published it, or has no sums of it under the layout.
+var ErrCutNotKept = errors.New("the replica does not have the cut")
+
+// keptCut is one published cut.
+type keptCut struct {
+	cut   *cut.Cut
+	state *coverage.ShardState
+	// mutex orders the updates of sums.
+	mutex sync.Mutex
+	sums  atomic.Pointer[keptSums]
+}
+
+// keptSums is the outcome of comparing a keptCut with the shard's sums at one time.
+type keptSums struct {
+	examined *sums.Snapshot
+	// owned is nil, or has the last sums that showed the cut.
+	owned *OwnedCut
+}
+
+// keptCuts lists the cuts of each shard in the order of publication. Requests read it without a lock.
+type keptCuts struct {
+	mutex   sync.Mutex
+	current atomic.Pointer[keptList]
+}
+
+// keptList is immutable. isReplaced is closed once it has a successor, if anyone waits for that.
+type keptList struct {
+	byShard    map[chain.ShardCode][]*keptCut
+	isReplaced chan struct{}
+}
+
+func (k *keptCuts) listCuts(shard chain.ShardCode) []*keptCut {
+	if list := k.current.Load(); list != nil {
+		return list.byShard[shard]
+	}
+	return nil
+}
+
+func (k *keptCuts) findCut(shard chain.ShardCode, id cut.ID) *keptCut {
+	for _, kept := range slices.Backward(k.listCuts(shard)) {
+		if kept.cut.ID == id {
+			return kept
+		}
+	}
+	return nil
+}
+
+// replaceCut removes the cut with the id of c, and appends added unless that is nil.
+func (k *keptCuts) replaceCut(c *cut.Cut, added *keptCut) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	cuts := slices.DeleteFunc(slices.Clone(k.listCuts(c.Shard)), func(kept *keptCut) bool { return kept.cut.ID == c.ID })
+	if added != nil {
+		cuts = append(cuts, added)
+	}
+	next := &keptList{byShard: map[chain.ShardCode][]*keptCut{}}
+	old := k.current.Load()
+	if old != nil {
+		maps.Copy(next.byShard, old.byShard)
+	}
+	next.byShard[c.Shard] = cuts
+	k.current.Store(next)
+	if old != nil && old.isReplaced != nil {
+		close(old.isReplaced)
+	}
+}
+
+// watchChanges returns a channel that the next change closes.
+func (k *keptCuts) watchChanges() <-chan struct{} {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.current.CompareAndSwap(nil, &keptList{})
+	list := k.current.Load()
+	if list.isReplaced == nil {
+		list.isReplaced = make(chan struct{})
+	}
+	return list.isReplaced
+}
+
+// KeepCut implements cut.Data.
+func (r *Reader) KeepCut(c *cut.Cut) error {
+	cells := r.node.GetSnapshot(c.Shard)
+	if cells == nil {
+		return fmt.Errorf("storage does not have shard %d", c.Shard)
+	}
+	for index, code := range cells.GetStoreCodes()[:min(len(c.Stores), len(cells.GetStoreCodes()))] {
+		if c.Stores[index].Store != code {
+			return fmt.Errorf("store index %d of shard %d has code %d, and %d in the cut",
+				index, c.Shard, code, c.Stores[index].Store)
+		}
+	}
+	var previous *coverage.ShardState
+	if cuts := r.kept.listCuts(c.Shard); len(cuts) > 0 {
+		previous = cuts[len(cuts)-1].state
+	}
+	kept := &keptCut{cut: c, state: coverage.NewShardState(c, cells, previous)}
+	r.node.AdvanceSums(c.Shard)
+	r.refreshSums(r.node.GetLayout(), kept)
+	r.kept.replaceCut(c, kept)
+	return nil
+}
+
+// ReleaseCut implements cut.Data.
+func (r *Reader) ReleaseCut(c *cut.Cut) { r.kept.replaceCut(c, nil) }
+
+// getOwnedCut returns nil unless kept has sums under l.
+func (r *Reader) getOwnedCut(l *layout.Layout, kept *keptCut) *OwnedCut {
+	if owned := r.refreshSums(l, kept); owned != nil && owned.Layout == l {
+		return owned
+	}
+	return nil
+}
+
+// refreshSums returns the last sums of kept under any layout, or nil. It takes the shard's current ones whenever they
+// show the cut: an idle shard keeps its cut forever, while builds, checkpoints and edits of the catalog replace its sums.
+func (r *Reader) refreshSums(l *layout.Layout, kept *keptCut) *OwnedCut {
+	current, last := r.node.GetSums(l, kept.cut.Shard), kept.sums.Load()
+	if current != nil && (last == nil || last.examined != current) {
+		last = r.examineSums(l, kept)
+	}
+	if last == nil {
+		return nil
+	}
+	return last.owned
+}
+
+func (r *Reader) examineSums(l *layout.Layout, kept *keptCut) *keptSums {
+	kept.mutex.Lock()
+	defer kept.mutex.Unlock()
+	current, last := r.node.GetSums(l, kept.cut.Shard), kept.sums.Load()
+	if current == nil || last != nil && last.examined == current {
+		return last
+	}
+	next := &keptSums{examined: current}
+	if kept.state.IsShownBy(current.Cells) {
+		next.owned = &OwnedCut{Cut: kept.cut, Layout: l, Sums: addConflictGaps(current, kept.state), State: kept.state}
+	} else if last != nil {
+		next.owned = last.owned
+	}
+	kept.sums.Store(next)
+	return next
+}
+
+// addConflictGaps adds the gaps that no summary has yet.
+func addConflictGaps(snapshot *sums.Snapshot, state *coverage.ShardState) *sums.Snapshot {
+	for index := range snapshot.Schema.Stores {
+		if store := state.GetStore(index); store.HasConflict {
+			days := store.Conflict
+			gap := &wire.Gap{First: int32(days.First), Last: int32(days.Last), Reason: wire.Gap_SECOND_GATEWAY}
+			snapshot = snapshot.CopyWithGap(index, gap)
+		}
+	}
+	return snapshot
+}
+
+// GetLatestCut returns the last cut of shard that this replica has published, or nil if it has no sums under l. The
+// cut then retains no older sums, so a caller that maintains them must call this after each change.
+func (r *Reader) GetLatestCut(l *layout.Layout, shard chain.ShardCode) (latest *OwnedCut) {
+	for _, kept := range r.kept.listCuts(shard) {
+		latest = r.getOwnedCut(l, kept)
+	}
+	return latest
+}
+
+// AwaitCut returns this replica's data of one cut under l, or ErrCutNotKept.
+func (r *Reader) AwaitCut(ctx context.Context, l *layout.Layout, shard chain.ShardCode, id cut.ID) (*OwnedCut, error) {
+	kept := r.kept.findCut(shard, id)
+	if kept == nil {
+		kept = r.awaitPublication(ctx, shard, id)
+	}
+	if kept != nil {
+		if owned := r.getOwnedCut(l, kept); owned != nil {
+			return owned, nil
+		}
+	}
+	return nil, errors.Join(ErrCutNotKept, ctx.Err())
+}
+
+// awaitPublication returns nil after a timeout, and at once if storage has passed the cut.
+func (r *Reader) awaitPublication(ctx context.Context, shard chain.ShardCode, id cut.ID) *keptCut {
+	timer := time.NewTimer(publicationTimeout)
+	defer timer.Stop()
+	for {
+		isChanged := r.kept.watchChanges()
+		isLater := func(other *keptCut) bool { return other.cut.Covers(id) }
+		if kept := r.kept.findCut(shard, id); kept != nil || slices.ContainsFunc(r.kept.listCuts(shard), isLater) {
+			return r.kept.findCut(shard, id)
+		}
+		select {
+		case <-isChanged:
+		case <-timer.C:
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
