@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
 
+	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/register"
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
@@ -52,7 +53,10 @@ type peerLink struct {
 	// old address until it restarts, and the quorum that acknowledges the change may need it.
 	address atomic.Pointer[string]
 	peerHealth
-	errorLog rate.Sometimes
+	// cutEncoder is guarded by Node.mutex.
+	cutEncoder cut.Encoder
+	frames     frameQueue
+	errorLog   rate.Sometimes
 	// isOtherRelease means that the peer's last handshake offered only another release's protocol.
 	isOtherRelease atomic.Bool
 	// serials has those of the peer's certificates that a handshake has accepted. serialsMutex also covers the check.
@@ -152,6 +156,13 @@ func (v *activeCatalog) computeQuorumDigest() error {
 	return err
 }
 
+func (v *activeCatalog) listAggregatorIDs() (ids []string) {
+	for _, aggregator := range v.catalog.Aggregators {
+		ids = append(ids, aggregator.ID)
+	}
+	return ids
+}
+
 // GetCatalog returns the catalog in force.
 func (n *Node) GetCatalog() *chain.Catalog { return n.active.Load().catalog }
 
@@ -176,6 +187,7 @@ func (n *Node) activateCatalog(content register.Content) error {
 		n.db.SetCatalog(catalog)
 		n.active.Store(active)
 		n.core.SetCatalog(catalog, active.digest)
+		n.cuts.SetCatalog(catalog, active.digest, active.listAggregatorIDs())
 	})
 	n.startBroadcast()
 	for id, link := range current.links {

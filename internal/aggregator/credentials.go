@@ -1,9 +1,7 @@
 package aggregator
 
 import (
-	"context"
 	"slices"
-	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/register"
 	"github.com/storesum/storesum/internal/bundle"
@@ -61,27 +59,4 @@ func (n *Node) CheckCatalogComplete() error {
 		return refusal.New(refusal.Unavailable, "aggregator %s is adopting a newer catalog; retry", n.GetID())
 	}
 	return n.active.Load().tokenRefusal
-}
-
-// ConfirmCatalog reports whether the catalog has every edit that was acknowledged before the call. If only a newer
-// catalog prevents that, it waits for it, as a query does.
-func (n *Node) ConfirmCatalog(ctx context.Context) bool {
-	const timeout = 2 * time.Second
-	type result struct{ isConfirmed, expectsCatalog bool }
-	for deadline := time.Now().Add(timeout); ; {
-		results := make(chan result, 1)
-		n.queueUpdate(func() {
-			n.core.ConfirmCatalog(func(isConfirmed bool) { results <- result{isConfirmed, n.core.ExpectsCatalog()} })
-		})
-		select {
-		case r := <-results:
-			if r.isConfirmed || !r.expectsCatalog || time.Now().After(deadline) {
-				return r.isConfirmed
-			}
-		case <-ctx.Done():
-			return false
-		case <-n.stopped:
-			return false
-		}
-	}
 }

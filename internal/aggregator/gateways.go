@@ -48,6 +48,8 @@ type gatewaySession struct {
 	// unconfirmedRequest waits for the confirmation with the number requestCount. The core's goroutine owns both.
 	unconfirmedRequest *wire.GatewayMessage
 	requestCount       uint64
+	// pushed is the summary of the request that the core has, if that is a push. The core's goroutine owns it.
+	pushed *wire.Summary
 }
 
 type syncServer struct {
@@ -89,7 +91,7 @@ func (s *gatewaySession) isRevoked() bool { return s.node.active.Load().isRevoke
 func (s *gatewaySession) receiveRequests() error {
 	n := s.node
 	defer s.presence.Close()
-	coreSession := replica.NewSession(s.store, s.queueReply)
+	coreSession := replica.NewSession(s.store, s.queueCoreReply)
 	n.sessions.addSession(s)
 	defer n.sessions.removeSession(s)
 	defer n.queueGatewayUpdate(func() {

@@ -42,6 +42,8 @@ func (n *Node) runCore(ctx context.Context) {
 			return
 		case first = <-n.updates:
 		case first = <-n.gatewayUpdates:
+		case <-n.rounds.wakeup:
+			first = n.startRound
 		case <-ticker.C:
 			first = n.runTick
 		}
@@ -67,10 +69,12 @@ func (n *Node) updateCore(update func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	update()
-	n.conflicts.Store(n.core.GetConflicts()) // Before the flush ends a barrier.
+	n.conflicts.Store(n.core.GetConflicts())
 	if restored := n.core.GetRestoredStores(); restored != n.restored.Load() {
 		n.sessions.stopRestored(*n.restored.Swap(restored), *restored)
 	}
+	n.core.Flush()
+	n.cuts.Flush()
 	n.core.Flush()
 	n.config.Budget.SetLiveDemand(n.core.GetLiveDemand())
 	n.isServing.Store(n.core.IsServing())
@@ -82,5 +86,7 @@ func (n *Node) updateCore(update func()) {
 func (n *Node) runTick() {
 	runQueued(n.updates) // A peer whose reply is waiting here has not timed out.
 	n.core.Tick()
+	n.rounds.addToken()
+	n.startRound()
 	n.updatePeerHealth()
 }

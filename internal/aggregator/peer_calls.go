@@ -77,6 +77,8 @@ func (s *peerServer) answerCall(
 		return nil, nil
 	case transport.MethodSubquery:
 		return s.answerSubquery(ctx, active, encoded)
+	case transport.MethodFrames:
+		return nil, n.cutHost.receiveFrames(active, encoded)
 	case transport.MethodFleet:
 		return answerMessage(encoded, &wire.FleetRequest{}, n.fleet.HandleRequest)
 	case transport.MethodUserData:

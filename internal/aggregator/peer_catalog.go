@@ -50,7 +50,11 @@ func (v *activeCatalog) lacksCatalogOf(message *wire.PeerMessage) bool {
 	if message.HeaderDigest == v.headerDigest {
 		return message.ChainRevision > v.catalog.Revision
 	}
-	return message.HeaderDigest != 0 && !v.knownHeaders[message.HeaderDigest]
+	return v.lacksHeader(message.HeaderDigest)
+}
+
+func (v *activeCatalog) lacksHeader(digest uint64) bool {
+	return digest != 0 && digest != v.headerDigest && !v.knownHeaders[digest]
 }
 
 func (n *Node) sendRegisterMessage(peerID string, message *wire.PeerMessage) {

@@ -26,9 +26,15 @@ func (s *gatewaySession) confirmRequest(session *replica.Session, request *wire.
 			body := &wire.AggregatorMessage_Refusal{Refusal: refusal}
 			s.queueReply(&wire.AggregatorMessage{RequestId: waiting.RequestId, Body: body})
 		case n.active.Load() == active || !s.refuseOutdatedRequest(waiting):
+			s.pushed = waiting.GetPush().GetSummary()
 			n.core.HandleGatewayMessage(session, waiting)
 		}
 	})
+}
+
+// queueCoreReply holds back a reply until a cut has its effect. The gateway gets pending messages meanwhile.
+func (s *gatewaySession) queueCoreReply(reply *wire.AggregatorMessage) {
+	s.node.cuts.SendReply(s.store, s.pushed, reply, s.queueReply)
 }
 
 // refuseOutdatedRequest reports whether the gateway's catalog disqualifies request. If so, it replies or ends the

@@ -22,6 +22,7 @@ const (
 	MethodFleet
 	MethodRepair
 	MethodUserData
+	MethodFrames
 )
 
 var errRedialed = errors.New("the connection is being replaced")

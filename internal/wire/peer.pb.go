@@ -283,6 +283,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Repair
 	//	*PeerMessage_Register
 	//	*PeerMessage_RegisterReport
+	//	*PeerMessage_Cut
 	Body isPeerMessage_Body `protobuf_oneof:"body"`
 	// Gateways' deltas, which may not be durable anywhere yet. They are processed before body.
 	Forwards      []*Delta `protobuf:"bytes,14,rep,name=forwards,proto3" json:"forwards,omitempty"`
@@ -409,6 +410,15 @@ func (x *PeerMessage) GetRegisterReport() *RegisterReport {
 	return nil
 }
 
+func (x *PeerMessage) GetCut() *CutMessage {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_Cut); ok {
+			return x.Cut
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetForwards() []*Delta {
 	if x != nil {
 		return x.Forwards
@@ -446,6 +456,11 @@ type PeerMessage_RegisterReport struct {
 	RegisterReport *RegisterReport `protobuf:"bytes,18,opt,name=register_report,json=registerReport,proto3,oneof"`
 }
 
+type PeerMessage_Cut struct {
+	// It needs no incarnation or catalog_digest.
+	Cut *CutMessage `protobuf:"bytes,19,opt,name=cut,proto3,oneof"`
+}
+
 func (*PeerMessage_Probe) isPeerMessage_Body() {}
 
 func (*PeerMessage_Status) isPeerMessage_Body() {}
@@ -457,6 +472,8 @@ func (*PeerMessage_Repair) isPeerMessage_Body() {}
 func (*PeerMessage_Register) isPeerMessage_Body() {}
 
 func (*PeerMessage_RegisterReport) isPeerMessage_Body() {}
+
+func (*PeerMessage_Cut) isPeerMessage_Body() {}
 
 // RegisterReport is a node's whole state in the catalog's register. The fields are those of control.Report.
 type RegisterReport struct {
@@ -1360,7 +1377,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vstoresum.v1\x1a\vstate.proto\"R\n" +
+	"peer.proto\x12\vstoresum.v1\x1a\tcut.proto\x1a\vstate.proto\"R\n" +
 	"\rRepairRequest\x12)\n" +
 	"\x10placement_number\x18\x01 \x01(\x04R\x0fplacementNumber\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xc8\x02\n" +
@@ -1377,7 +1394,7 @@ const file_peer_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12#\n" +
-	"\rheader_digest\x18\x03 \x01(\x06R\fheaderDigest\"\x9f\x04\n" +
+	"\rheader_digest\x18\x03 \x01(\x06R\fheaderDigest\"\xcc\x04\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12%\n" +
@@ -1388,7 +1405,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x05fetch\x18\a \x01(\v2\x12.storesum.v1.FetchH\x00R\x05fetch\x12,\n" +
 	"\x06repair\x18\b \x01(\v2\x12.storesum.v1.DeltaH\x00R\x06repair\x12\x1c\n" +
 	"\bregister\x18\v \x01(\fH\x00R\bregister\x12F\n" +
-	"\x0fregister_report\x18\x12 \x01(\v2\x1b.storesum.v1.RegisterReportH\x00R\x0eregisterReport\x12.\n" +
+	"\x0fregister_report\x18\x12 \x01(\v2\x1b.storesum.v1.RegisterReportH\x00R\x0eregisterReport\x12+\n" +
+	"\x03cut\x18\x13 \x01(\v2\x17.storesum.v1.CutMessageH\x00R\x03cut\x12.\n" +
 	"\bforwards\x18\x0e \x03(\v2\x12.storesum.v1.DeltaR\bforwardsB\x06\n" +
 	"\x04bodyJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
@@ -1529,8 +1547,9 @@ var file_peer_proto_goTypes = []any{
 	nil,                           // 15: storesum.v1.ReplicaState.ConflictsEntry
 	nil,                           // 16: storesum.v1.ReplicaState.IncarnationsEntry
 	(*Delta)(nil),                 // 17: storesum.v1.Delta
-	(*Manifest)(nil),              // 18: storesum.v1.Manifest
-	(*Conflict)(nil),              // 19: storesum.v1.Conflict
+	(*CutMessage)(nil),            // 18: storesum.v1.CutMessage
+	(*Manifest)(nil),              // 19: storesum.v1.Manifest
+	(*Conflict)(nil),              // 20: storesum.v1.Conflict
 }
 var file_peer_proto_depIdxs = []int32{
 	13, // 0: storesum.v1.RepairReport.silence_milliseconds:type_name -> storesum.v1.RepairReport.SilenceMillisecondsEntry
@@ -1540,24 +1559,25 @@ var file_peer_proto_depIdxs = []int32{
 	12, // 4: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
 	17, // 5: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
 	5,  // 6: storesum.v1.PeerMessage.register_report:type_name -> storesum.v1.RegisterReport
-	17, // 7: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
-	14, // 8: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
-	14, // 9: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
-	11, // 10: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
-	9,  // 11: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
-	8,  // 12: storesum.v1.Status.former_stores:type_name -> storesum.v1.FormerStores
-	11, // 13: storesum.v1.FormerStores.entries:type_name -> storesum.v1.Entry
-	10, // 14: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
-	15, // 15: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
-	16, // 16: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
-	0,  // 17: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
-	18, // 18: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
-	19, // 19: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 7: storesum.v1.PeerMessage.cut:type_name -> storesum.v1.CutMessage
+	17, // 8: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
+	14, // 9: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
+	14, // 10: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
+	11, // 11: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
+	9,  // 12: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
+	8,  // 13: storesum.v1.Status.former_stores:type_name -> storesum.v1.FormerStores
+	11, // 14: storesum.v1.FormerStores.entries:type_name -> storesum.v1.Entry
+	10, // 15: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
+	15, // 16: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
+	16, // 17: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
+	0,  // 18: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
+	19, // 19: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
+	20, // 20: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1565,6 +1585,7 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
+	file_cut_proto_init()
 	file_state_proto_init()
 	file_peer_proto_msgTypes[3].OneofWrappers = []any{
 		(*PeerMessage_Probe)(nil),
@@ -1573,6 +1594,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_Repair)(nil),
 		(*PeerMessage_Register)(nil),
 		(*PeerMessage_RegisterReport)(nil),
+		(*PeerMessage_Cut)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -52,13 +52,37 @@ func (q *ackQueue) takeFinished(confirmed *Cut, now time.Duration) (calls []func
 	return calls
 }
 
-// WaitForState calls done, from a later Flush, with whether every later answer has pushed or a later state of store.
-// The caller has the replica's ack for it, and sends that only after true.
-func (n *Node) WaitForState(store chain.StoreCode, pushed *wire.Summary, done func(isVisible bool)) {
+// SendReply calls send with the Replica's reply to a request of the gateway of store, once every later answer shows its
+// effect, or else with a refusal. pushed is the request's summary, if it is a push.
+//
+// An announcement or a partial version is acked as soon as it is durable. The gateway does not report it as acked, and
+// sends its next push only then, so a release would otherwise wait for two cuts, and a backlog for one for each part.
+func (n *Node) SendReply(
+	store chain.StoreCode, pushed *wire.Summary, reply *wire.AggregatorMessage, send func(*wire.AggregatorMessage),
+) {
+	finishWait := func(isVisible bool) {
+		if !isVisible {
+			refusal := &wire.Refusal{Reason: wire.Refusal_UNAVAILABLE, Message: "the replicas have not confirmed a cut in time"}
+			reply = &wire.AggregatorMessage{RequestId: reply.RequestId, Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}}
+		}
+		send(reply)
+	}
+	switch _, isAck := reply.Body.(*wire.AggregatorMessage_Ack); {
+	case isAck && len(pushed.GetBaseVersions()) == 0:
+		n.waitForState(store, pushed, finishWait)
+	case reply.GetConflictSaved():
+		n.WaitForBarrier(store, finishWait)
+	default:
+		send(reply)
+	}
+}
+
+// waitForState calls done, from a later Flush, with whether every later answer has pushed or a later state of store.
+func (n *Node) waitForState(store chain.StoreCode, pushed *wire.Summary, done func(isVisible bool)) {
 	n.addAckWait(n.getStoreReplica(store), func(c *Cut) bool { return c.hasState(store, pushed) }, done)
 }
 
-// WaitForBarrier is WaitForState for all that a read barrier on the shard of store would show now, such as a saved
+// WaitForBarrier is waitForState for all that a read barrier on the shard of store would show now, such as a saved
 // conflict. It costs the sealer a barrier.
 func (n *Node) WaitForBarrier(store chain.StoreCode, done func(isVisible bool)) {
 	r := n.getStoreReplica(store)

@@ -36,7 +36,7 @@ func (s *Stamp) Covers(id ID) bool {
 // StoreState is all that an answer takes from a store's replicas, apart from the cells.
 type StoreState struct {
 	Store chain.StoreCode
-	// Summary is nil for a store without a state.
+	// Summary is nil for a store without a state. In a cut from another node, it has only the fields of isSameSummary.
 	Summary *wire.Summary
 	// IsUnavailable means that the state is unknown. The other fields are then zero, and derived data has nothing of the
 	// store, so that all replicas compute the same frames for the cut.
@@ -45,6 +45,24 @@ type StoreState struct {
 	RestoreEpoch uint64
 	// Conflict has the dates of a fenced gateway that Summary has not adopted, or is nil.
 	Conflict *cell.DayRange
+}
+
+// isSameSummary reports whether a and b, which may be nil, describe the same state.
+func isSameSummary(a, b *wire.Summary) bool {
+	return a == b || a != nil && b != nil && a.Epoch == b.Epoch && a.Version == b.Version && a.Digest == b.Digest &&
+		a.HistoryId == b.HistoryId && a.FinalRetirement == b.FinalRetirement
+}
+
+func (s StoreState) isEqual(other StoreState) bool {
+	return isSameSummary(s.Summary, other.Summary) && s.IsUnavailable == other.IsUnavailable &&
+		s.RestoreEpoch == other.RestoreEpoch && (s.Conflict == nil) == (other.Conflict == nil) &&
+		(s.Conflict == nil || *s.Conflict == *other.Conflict)
+}
+
+// isBehind reports whether a replica that has committed s has yet to commit the summary of other.
+func (s StoreState) isBehind(other StoreState) bool {
+	order := crdt.GetHead(s.Summary).Compare(crdt.GetHead(other.Summary))
+	return order < 0 || order == 0 && s.Summary.GetFinalRetirement() < other.Summary.GetFinalRetirement()
 }
 
 // includes reports whether a cut with s makes one with other unnecessary.
@@ -61,7 +79,12 @@ func (s StoreState) includes(other StoreState) bool {
 		s.Summary.GetFinalRetirement() >= other.Summary.GetFinalRetirement()
 }
 
-func findStore(states []StoreState, code chain.StoreCode) (StoreState, bool) {
+// findStore searches states, which are ascending, and first tries expectedIndex. Two lists of one shard differ only
+// while a catalog spreads.
+func findStore(states []StoreState, code chain.StoreCode, expectedIndex int) (StoreState, bool) {
+	if expectedIndex < len(states) && states[expectedIndex].Store == code {
+		return states[expectedIndex], true
+	}
 	index, isFound := slices.BinarySearchFunc(states, code, func(s StoreState, code chain.StoreCode) int {
 		return cmp.Compare(s.Store, code)
 	})
@@ -75,7 +98,8 @@ func findStore(states []StoreState, code chain.StoreCode) (StoreState, bool) {
 type Cut struct {
 	Stamp
 	Shard chain.ShardCode
-	// Stores is ascending, and has those of the sealer's catalog.
+	// Stores is ascending, and has those of the sealer's catalog. Only the shard's replicas have it: a reader has the
+	// states in its data.
 	Stores []StoreState
 	// IsComplete means that the sealer's last barrier has covered every store (S2).
 	IsComplete bool
@@ -85,12 +109,19 @@ type Cut struct {
 var noCut = &Cut{}
 
 // GetStore returns the state of a store of the shard, which may be newer than the sealer's catalog.
-func (c *Cut) GetStore(code chain.StoreCode) StoreState {
-	state, isFound := findStore(c.Stores, code)
+func (c *Cut) GetStore(code chain.StoreCode) StoreState { return c.findStore(code, 0) }
+
+func (c *Cut) findStore(code chain.StoreCode, expectedIndex int) StoreState {
+	state, isFound := findStore(c.Stores, code, expectedIndex)
 	state.IsUnavailable = state.IsUnavailable || !isFound && !c.IsComplete
 	return state
 }
 
 func (c *Cut) includesStates(states []StoreState) bool {
-	return !slices.ContainsFunc(states, func(state StoreState) bool { return !c.GetStore(state.Store).includes(state) })
+	for index, state := range states {
+		if held := c.findStore(state.Store, index); held != state && !held.includes(state) {
+			return false
+		}
+	}
+	return true
 }

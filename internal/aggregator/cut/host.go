@@ -37,6 +37,8 @@ type Host interface {
 	// Host keeps that snapshot until ReleaseCut, and serves it to any reader without a barrier.
 	PublishCut(c *Cut, done func(isExact bool))
 	ReleaseCut(c *Cut)
+	// PublishStates advances the storage to the heads of states, and keeps no snapshot.
+	PublishStates(shard chain.ShardCode, states []StoreState, done func())
 	// SendFrame computes the Frame between the snapshots of two published cuts, or a full one if base is zero. It leads to
 	// HandleFrame at each of readerIDs, which can include this node, and is as unreliable as SendMessage. The Host drops
 	// a full frame for a reader to which one of that shard is under way.

@@ -8,8 +8,7 @@ import (
 )
 
 const (
-	// TickInterval is how often the owner calls Node.Flush while nothing else happens. It also separates the probes of
-	// reads.
+	// TickInterval is how often the owner calls Node.Flush while nothing else happens.
 	TickInterval = 4 * time.Millisecond
 	// These intervals replace lost messages: while a read waits, between the replicas of a shard, and between any nodes.
 	readProbeInterval = 20 * time.Millisecond
@@ -26,6 +25,7 @@ type Node struct {
 	shards        []*shard // Indexed by chain.ShardCode.
 	readerIDs     []string
 	peers         []*peer
+	cutInterval   time.Duration
 
 	status                 *Status
 	lastProbe, lastRequest ID
@@ -74,6 +74,7 @@ func (n *Node) SetCatalog(catalog *chain.Catalog, digest uint64, readerIDs []str
 	for _, store := range catalog.Stores {
 		n.shards[store.Shard].hasStores = true
 	}
+	n.cutInterval = min(max(time.Duration(len(n.shards))*cutIntervalPerShard, minCutInterval), maxCutInterval)
 	if isNewPlacement {
 		n.loadPlacement(previous)
 	}
@@ -298,7 +299,7 @@ func (n *Node) queueProbes(now time.Duration) {
 	isReadDue := false
 	if len(n.rounds) > 0 {
 		hasNewRound := n.rounds[len(n.rounds)-1].minProbeID > n.lastProbe.Sequence
-		isReadDue = hasNewRound && now >= n.probedAt+TickInterval || now >= n.probedAt+readProbeInterval
+		isReadDue = hasNewRound || now >= n.probedAt+readProbeInterval
 	}
 	if isReadDue {
 		n.lastProbe.Sequence, n.probedAt = n.lastProbe.Sequence+1, now

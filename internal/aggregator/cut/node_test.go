@@ -47,6 +47,10 @@ func (p instantProcess) PublishCut(_ *Cut, done func(bool)) {
 	p.pending = append(p.pending, func() { done(true) })
 }
 
+func (p instantProcess) PublishStates(_ chain.ShardCode, _ []StoreState, done func()) {
+	p.pending = append(p.pending, done)
+}
+
 func (p instantProcess) SendFrame(readerIDs []string, base ID, c *Cut) {
 	for _, id := range readerIDs {
 		p.pending = append(p.pending, func() { p.nodes[id].HandleFrame(&Frame{Base: base, Cut: c}) })
@@ -96,14 +100,16 @@ func (c *instantCluster) runTick() {
 
 func TestDoneFunctionCanStartARead(t *testing.T) {
 	c, shards := newInstantCluster(6, 4)
-	n, answerCount := c.nodes[c.ids[0]], 0
+	n, answerCount, readCount := c.nodes[c.ids[0]], 0, 0
 	var startRead func()
 	startRead = func() {
 		n.StartRead(shards, func(verdicts []Verdict) {
 			if !verdicts[3].GetStore(3).IsUnavailable {
 				answerCount++
 			}
-			startRead()
+			if readCount++; readCount < 5 {
+				startRead()
+			}
 		})
 	}
 	startRead()
@@ -111,7 +117,7 @@ func TestDoneFunctionCanStartARead(t *testing.T) {
 		c.runTick()
 	}
 	if answerCount != 5 {
-		t.Errorf("%d reads are answered in 5 ticks, expected one in each", answerCount)
+		t.Errorf("%d reads are answered, expected 5", answerCount)
 	}
 }
 

@@ -3,15 +3,13 @@ package cut
 import (
 	"slices"
 	"time"
-
-	"github.com/storesum/storesum/internal/crdt"
 )
 
 const (
 	// retentionTime is how long a replica keeps a cut that is neither the confirmed one nor offered, for the queries that
 	// have begun on it and the readers that fetch from it.
 	retentionTime    = 2 * time.Second
-	maxRetainedCount = 32
+	maxRetainedCount = 128
 )
 
 type publication int
@@ -60,16 +58,32 @@ func (o *owner) retainCut(c *Cut, now time.Duration) {
 
 // findPublishable returns the first pending cut whose heads the replica has committed, or nil.
 func (o *owner) findPublishable(committed []StoreState) *ownedCut {
-	isAhead := func(state StoreState) bool {
-		local, _ := findStore(committed, state.Store)
-		return crdt.GetHead(local.Summary).Less(crdt.GetHead(state.Summary))
-	}
 	for _, c := range o.cuts {
-		if c.publication == publicationPending && !slices.ContainsFunc(c.Stores, isAhead) {
+		if c.publication == publicationPending && !c.isAheadOf(committed) {
 			return c
 		}
 	}
 	return nil
+}
+
+func (c *Cut) isAheadOf(committed []StoreState) bool {
+	for index, state := range c.Stores {
+		if local, _ := findStore(committed, state.Store, index); local.isBehind(state) {
+			return true
+		}
+	}
+	return false
+}
+
+// listEarlyStates returns the committed states that can be published before any cut, without passing confirmed.
+func listEarlyStates(committed []StoreState, confirmed *Cut) (states []StoreState) {
+	for index, state := range committed {
+		limit := confirmed.findStore(state.Store, index)
+		if state.Summary != nil && (limit.IsUnavailable || !limit.isBehind(state)) {
+			states = append(states, state)
+		}
+	}
+	return states
 }
 
 // expireCuts removes the cuts that are past a limit, and calls release for the published ones.

@@ -23,6 +23,9 @@ type Verdict struct {
 	unready []chain.StoreCode
 }
 
+// ListUnready returns the stores that are unavailable whatever the cut has, ascending.
+func (v Verdict) ListUnready() []chain.StoreCode { return v.unready }
+
 // GetStore returns the state that an answer reports for a store of the shard.
 func (v Verdict) GetStore(code chain.StoreCode) StoreState {
 	if _, isUnready := slices.BinarySearch(v.unready, code); isUnready || v.Cut == nil {
@@ -77,7 +80,8 @@ type judgment struct {
 	isKnown bool
 }
 
-func (j judgment) isFinal() bool { return j.Cut != nil && len(j.unready) == 0 }
+// isFinal is false for a cut from an incomplete barrier, as during a start, since the sealer is repeating that.
+func (j judgment) isFinal() bool { return j.Cut != nil && j.Cut.IsComplete && len(j.unready) == 0 }
 
 func (r *round) judgeShard(view *shardView, applied *Cut, isSamePlacement func(*Status) bool) judgment {
 	var counted, covered, mismatched quorum.Set
@@ -121,7 +125,8 @@ func (r *round) judgeShard(view *shardView, applied *Cut, isSamePlacement func(*
 }
 
 // StartRead calls done, from a later Flush, with a Verdict for each of shards. The reader's data is that of their cuts
-// during the call. The caller confirms its catalog separately.
+// during the call. The next Flush sends a probe, so a busy caller starts its reads in batches. It confirms its catalog
+// separately.
 func (n *Node) StartRead(shards []chain.ShardCode, done func([]Verdict)) {
 	if minProbeID := n.lastProbe.Sequence + 1; len(n.rounds) == 0 || n.rounds[len(n.rounds)-1].minProbeID < minProbeID {
 		n.rounds = append(n.rounds, newRound(minProbeID))

@@ -27,8 +27,9 @@ type shardReplica struct {
 	// committed caches Replica.ListStoreStates. It is nil after a change.
 	committed []StoreState
 	confirmed *Cut
-	// areStatesTracked means that neither committed nor confirmed has changed since takeover.trackStates.
-	areStatesTracked bool
+	// These mean that neither committed nor confirmed has changed since takeover.trackStates, and publishEarlyStates.
+	areStatesTracked, areEarlyStatesPublished bool
+	isPublishing                              bool
 
 	floor     floor
 	sealer    *sealer
@@ -67,7 +68,8 @@ func (r *shardReplica) getCommitted() []StoreState {
 func (r *shardReplica) readState() {
 	state := r.node.Replica.GetShardState(r.view.code)
 	if state != r.state {
-		r.committed, r.areStatesTracked, r.view.hasChanged = nil, false, true
+		r.committed, r.view.hasChanged = nil, true
+		r.areStatesTracked, r.areEarlyStatesPublished = false, false
 	}
 	if state.Incarnation != r.state.Incarnation {
 		if !r.expectsIncarnation {
@@ -139,7 +141,8 @@ func (r *shardReplica) adoptConfirmedCuts(now time.Duration) {
 	}
 	for _, c := range r.owner.cuts {
 		if r.view.isSuccessor(c.Cut, r.confirmed) && r.view.isConfirmed(c.ID) {
-			r.confirmed, r.areStatesTracked, r.takeover.uncovered, c.usedAt = c.Cut, false, timer{}, now
+			r.confirmed, r.takeover.uncovered, c.usedAt = c.Cut, timer{}, now
+			r.areStatesTracked, r.areEarlyStatesPublished = false, false
 		}
 	}
 	if p := r.publisher; p != nil && (p.cut == r.confirmed || !p.cut.Covers(r.confirmed.ID)) {
@@ -149,22 +152,39 @@ func (r *shardReplica) adoptConfirmedCuts(now time.Duration) {
 
 // publishNextCut has at most one publication in progress, since the storage only moves forward.
 func (r *shardReplica) publishNextCut() {
-	if !r.owner.hasPublication(publicationPending) || r.owner.hasPublication(publicationStarted) {
+	if r.isPublishing {
 		return
 	}
-	c := r.owner.findPublishable(r.getCommitted())
+	var c *ownedCut
+	if r.owner.hasPublication(publicationPending) {
+		c = r.owner.findPublishable(r.getCommitted())
+	}
 	if c == nil {
+		r.publishEarlyStates()
 		return
 	}
-	c.publication = publicationStarted
+	c.publication, r.isPublishing = publicationStarted, true
 	r.node.Host.PublishCut(c.Cut, func(isExact bool) {
-		c.publication, r.view.hasChanged = publicationFailed, true
+		c.publication, r.isPublishing, r.view.hasChanged = publicationFailed, false, true
 		if isExact && r.node.shards[r.view.code].replica != r {
 			r.node.Host.ReleaseCut(c.Cut)
 		} else if isExact {
 			c.publication = publicationDone
 		}
 	})
+}
+
+// publishEarlyStates lets a replica that copies a shard, or has stores outside the cuts, move their states to segments.
+// The storage bounds the states that are not published.
+func (r *shardReplica) publishEarlyStates() {
+	if r.areEarlyStatesPublished || r.confirmed.IsComplete && r.owner.isPublished(r.confirmed.ID) {
+		return
+	}
+	r.areEarlyStatesPublished = true
+	if states := listEarlyStates(r.getCommitted(), r.confirmed); len(states) > 0 {
+		r.isPublishing = true
+		r.node.Host.PublishStates(r.view.code, states, func() { r.isPublishing, r.view.hasChanged = false, true })
+	}
 }
 
 // hasFreshOffer reports whether another replica is likely to have the next cut confirmed soon.
@@ -217,7 +237,7 @@ func (r *shardReplica) advanceSealer(now time.Duration) {
 		return
 	}
 	if !r.areStatesTracked {
-		r.takeover.trackStates(r.confirmed, r.getCommitted(), now)
+		r.takeover.trackStates(r.confirmed, r.getCommitted, now)
 		r.areStatesTracked = true
 	}
 	awaitedIDs := r.view.listAwaitedIDs()
@@ -237,7 +257,7 @@ func (r *shardReplica) advanceSealer(now time.Duration) {
 	if slices.ContainsFunc(awaitedIDs, isNewlyCovered) || !r.confirmed.includesStates(states) {
 		r.publisher = &publisher{cut: r.sealer.sealCut(states)}
 		r.owner.retainCut(r.publisher.cut, now)
-		r.takeover.recordCut(now)
+		r.takeover.recordCut(r.node.cutInterval, now)
 	}
 }
 

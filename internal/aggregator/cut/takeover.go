@@ -3,9 +3,11 @@ package cut
 import "time"
 
 const (
-	// cutInterval separates the cuts of a busy shard. An idle one seals up to maxBurstCount without a wait.
-	cutInterval   = 250 * time.Millisecond
-	maxBurstCount = 4
+	// Every reader pays for each cut, so the interval between the cuts of a busy shard grows with the number of shards.
+	// An idle shard seals up to maxBurstCount without a wait.
+	cutIntervalPerShard            = 5 * time.Millisecond
+	minCutInterval, maxCutInterval = 20 * time.Millisecond, 250 * time.Millisecond
+	maxBurstCount                  = 4
 	// takeoverTimeout, plus a round trip, is how long a replica leaves a cut to each one that ranks before it.
 	takeoverTimeout = 60 * time.Millisecond
 	// offerTimeout, plus two round trips, is how long another replica's offer keeps this one from sealing.
@@ -38,6 +40,7 @@ type takeover struct {
 	// uncovered runs while the confirmed cut does not cover an awaited id, and omitted while it lacks omittedStates.
 	uncovered, omitted timer
 	omittedStates      []StoreState
+	trackedCut         *Cut
 	nextCutAt          time.Duration
 }
 
@@ -53,11 +56,14 @@ type rivals struct {
 }
 
 // trackStates keeps the time of the oldest committed states that confirmed lacks.
-func (t *takeover) trackStates(confirmed *Cut, committed []StoreState, now time.Duration) {
-	if t.omitted.isRunning && !confirmed.includesStates(t.omittedStates) {
+func (t *takeover) trackStates(confirmed *Cut, getCommitted func() []StoreState, now time.Duration) {
+	isSameCut := confirmed == t.trackedCut
+	t.trackedCut = confirmed
+	if t.omitted.isRunning && (isSameCut || !confirmed.includesStates(t.omittedStates)) {
 		return
 	}
-	t.omitted, t.omittedStates = timer{now, !confirmed.includesStates(committed)}, committed
+	t.omittedStates = getCommitted()
+	t.omitted = timer{now, !confirmed.includesStates(t.omittedStates)}
 }
 
 // isDue reports whether this replica should seal.
@@ -70,14 +76,14 @@ func (t *takeover) isDue(r rivals, roundTrip, now time.Duration) bool {
 		timeout += starvationTimeout // Its cut would make every reader load a full frame.
 	}
 	if t.uncovered.hasLasted(timeout, now) {
-		return true // Reads may be waiting, so cutInterval does not apply.
+		return true // Reads may be waiting, so nextCutAt does not apply.
 	}
 	if r.hasIncumbent {
-		timeout += cutInterval
+		timeout += maxCutInterval
 	}
 	return t.omitted.hasLasted(timeout, now) && now >= t.nextCutAt
 }
 
-func (t *takeover) recordCut(now time.Duration) {
+func (t *takeover) recordCut(cutInterval, now time.Duration) {
 	t.nextCutAt = min(max(t.nextCutAt, now-(maxBurstCount-1)*cutInterval), now) + cutInterval
 }

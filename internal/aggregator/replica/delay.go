@@ -32,6 +32,8 @@ type delayState struct {
 	delayCheckedAt time.Duration
 	// quorumRoundTrip is the distance to the nearest responsive quorum, without queues, for the shard with the longest.
 	quorumRoundTrip time.Duration
+	// longestRoundTrip is the distance to the farthest responsive peer.
+	longestRoundTrip time.Duration
 	// cannotAnswer means that the node is recovering, or has no responsive quorum.
 	cannotAnswer bool
 	// isBuildingSums is the argument of the last SetBuildingSums.
@@ -63,6 +65,12 @@ func (n *Node) updateDelay(now time.Duration) {
 	}
 	var otherDelay time.Duration
 	n.delayCheckedAt, n.quorumRoundTrip, n.cannotAnswer = now, 0, !n.IsServing()
+	n.longestRoundTrip = 0
+	for _, p := range n.peers {
+		if now < p.responsiveUntil {
+			n.longestRoundTrip = max(n.longestRoundTrip, p.probes.GetMinRoundTrip())
+		}
+	}
 	for _, sh := range n.heldShards {
 		responsive := n.selectResponsive(sh)
 		others := responsive & sh.selectMembers(func(m *member) bool { return m.peer != nil && m.unreadyCount == 0 })
@@ -81,6 +89,9 @@ func (n *Node) updateDelay(now time.Duration) {
 	n.detector.AddSample(max(delay, n.syncs.GetDelay(now)), now)
 	n.detector.CompareDelay(otherDelay, otherDelay != unknownDelay && len(n.heldShards) > 0, now)
 }
+
+// GetLongestRoundTrip returns the distance to the farthest responsive peer, without queues.
+func (n *Node) GetLongestRoundTrip() time.Duration { return n.longestRoundTrip }
 
 // RecordSync reports the duration of the sync that ends a group of Disk.Apply and Disk.SavePromise calls.
 func (n *Node) RecordSync(duration time.Duration) { n.syncs.AddSync(duration, n.GetTime()) }

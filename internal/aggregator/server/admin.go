@@ -35,13 +35,13 @@ func (h *handler) serveBarrier(writer http.ResponseWriter, request *http.Request
 		return refusal.New(refusal.Conflict, "aggregator %s has placement_number %d, not %d",
 			nodeID, catalog.Placement.Number, body.PlacementNumber)
 	}
-	unavailable, err := h.Node.AwaitReadBarrier(request.Context(), body.PlacementNumber, listHeldShards(nodeID, catalog))
+	barrier, err := h.Node.AwaitPublishedStates(request.Context(), body.PlacementNumber, listHeldShards(nodeID, catalog))
 	if err != nil {
 		return refusal.New(refusal.Unavailable, "%v", err)
 	}
-	if len(unavailable) > 0 {
+	if len(barrier.Unavailable) > 0 {
 		return refusal.New(refusal.Unavailable, "aggregator %s has not caught up with a quorum on %d stores",
-			nodeID, len(unavailable))
+			nodeID, len(barrier.Unavailable))
 	}
 	if missingCount := h.Executor.PrepareIncomingShards(); missingCount > 0 {
 		return refusal.New(refusal.Unavailable, "aggregator %s has %d files of sums left to build", nodeID, missingCount)

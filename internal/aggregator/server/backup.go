@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -70,13 +69,11 @@ func (h *handler) readForBackup(ctx context.Context, request *wire.BackupRequest
 }
 
 func addVersions(ctx context.Context, node Node, request *wire.BackupRequest, output *wire.BackupResponse) error {
-	unavailable, err := node.AwaitReadBarrier(ctx, node.GetCatalog().Placement.Number, request.Shards)
+	barrier, err := node.AwaitPublishedStates(ctx, node.GetCatalog().Placement.Number, request.Shards)
 	if err != nil {
 		return err
 	}
-	conflicts := *node.GetConflicts()
-	output.RestoredEpochs = node.GetRestoredStores()
-	output.UnavailableStores = slices.Clone(unavailable)
+	output.RestoredEpochs, output.UnavailableStores = barrier.Restored, barrier.Unavailable
 	output.Versions, output.Conflicts = map[uint32]*wire.ShardVersions{}, map[uint32]*wire.Conflict{}
 	for _, shard := range request.Shards {
 		snapshot := node.GetSnapshot(shard)
@@ -84,7 +81,7 @@ func addVersions(ctx context.Context, node Node, request *wire.BackupRequest, ou
 			if snapshot.IsDamaged(index) {
 				output.UnavailableStores = append(output.UnavailableStores, code)
 			}
-			if days, hasConflict := conflicts[code]; hasConflict {
+			if days, hasConflict := barrier.Conflicts[code]; hasConflict {
 				number := snapshot.GetSummary(index).GetAdoptedConflict().GetNumber() + 1
 				output.Conflicts[code] = &wire.Conflict{Number: number, First: int32(days.First), Last: int32(days.Last)}
 			}

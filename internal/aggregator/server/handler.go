@@ -33,12 +33,10 @@ type Node interface {
 	GetID() string
 	GetCatalog() *chain.Catalog
 	GetSnapshot(chain.ShardCode) *storage.ShardSnapshot
-	GetConflicts() *replica.Conflicts
-	GetRestoredStores() replica.RestoredStores
 	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
 	CheckReadiness() error
 	IsPeerResponsive(nodeID string) bool
-	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)
+	AwaitPublishedStates(_ context.Context, placementNumber uint64, _ []chain.ShardCode) (*replica.BarrierResult, error)
 }
 
 // Executor validates and runs queries. It is a *query.Coordinator, except in tests.

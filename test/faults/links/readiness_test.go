@@ -11,8 +11,6 @@ import (
 
 type fakeSums struct{ isBuilding, isOverlayFull atomic.Bool }
 
-func (*fakeSums) AdvanceSums() {}
-
 func (s *fakeSums) IsBuildingSums() bool { return s.isBuilding.Load() }
 
 func (s *fakeSums) IsOverlayFull() bool { return s.isOverlayFull.Load() }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -71,26 +70,28 @@ func (c *cutProcess) SendMessage(nodeID string, message *cut.Message) {
 func (c *cutProcess) PublishCut(sealed *cut.Cut, done func(isExact bool)) {
 	p := c.process
 	p.scheduleStep(func() {
-		var heads []crdt.StoreHead
+		isExact := cut.PublishStates(p.db, sealed.Shard, sealed.Stores)
+		var totals shardTotals
 		for _, state := range sealed.Stores {
-			if state.Summary != nil {
-				heads = append(heads, crdt.StoreHead{Store: state.Store, Head: crdt.GetHead(state.Summary)})
+			if isExact && state.Summary != nil {
+				summary, salesCents, err := p.readVisible(state.Store)
+				totals[state.Store], isExact = storeTotals{int64(summary.GetVersion()), salesCents}, err == nil
 			}
 		}
-		p.db.Publish(heads)
-		var totals shardTotals
-		for _, target := range heads {
-			summary, salesCents, err := p.readVisible(target.Store)
-			expected := sealed.GetStore(target.Store).Summary
-			if err != nil || crdt.GetHead(summary) != target.Head || summary.Digest != expected.Digest {
-				p.world.recordEvent("cut not published", p.id, sealed.Shard, sealed.ID)
-				done(false)
-				return
-			}
-			totals[target.Store] = storeTotals{int64(summary.Version), salesCents}
+		if !isExact {
+			p.world.recordEvent("cut not published", p.id, sealed.Shard, sealed.ID)
+			done(false)
+			return
 		}
 		c.published[sealed.ID] = totals
 		done(true)
+	})
+}
+
+func (c *cutProcess) PublishStates(shard chain.ShardCode, states []cut.StoreState, done func()) {
+	c.process.scheduleStep(func() {
+		cut.PublishStates(c.process.db, shard, states)
+		done()
 	})
 }
 
@@ -131,20 +132,9 @@ func (c *cutProcess) ApplyFrame(frame *cut.Frame) {
 func (c *cutProcess) waitForCut(
 	store chain.StoreCode, pushed *wire.Summary, reply *wire.AggregatorMessage, send func(*wire.AggregatorMessage),
 ) {
-	finishWait := func(isVisible bool) {
-		if !isVisible {
-			refusal := &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{Reason: wire.Refusal_UNAVAILABLE}}
-			reply = &wire.AggregatorMessage{RequestId: reply.RequestId, Body: refusal}
-		}
+	if c == nil {
 		send(reply)
-	}
-	_, isAck := reply.Body.(*wire.AggregatorMessage_Ack)
-	switch {
-	case c != nil && isAck:
-		c.node.WaitForState(store, pushed, finishWait)
-	case c != nil && reply.GetConflictSaved():
-		c.node.WaitForBarrier(store, finishWait)
-	default:
-		send(reply)
+	} else {
+		c.node.SendReply(store, pushed, reply, send)
 	}
 }
