@@ -12,10 +12,12 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
-	"github.com/storesum/storesum/internal/aggregator/replica"
+	"github.com/storesum/storesum/internal/aggregator/reader"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/chainfile"
@@ -28,13 +30,12 @@ const firstDay cell.Day = 20089
 
 // fixture has the stores S0 and S1, each in its own shard. The pages come from node-0, and only node-1 holds S1.
 type fixture struct {
-	query.Node // It is nil: a Service calls only the methods of fixture and testNode.
-	t          testing.TB
-	catalog    *chain.Catalog
-	db         *storage.DB
-	services   [2]*Service
-	stores     [2]publishedStore
-	today      cell.Day
+	t        testing.TB
+	catalog  *chain.Catalog
+	db       *storage.DB
+	services [2]*Service
+	stores   [2]publishedStore
+	today    cell.Day
 	// clockError is added to the time of the services.
 	clockError time.Duration
 	// peerError fails each call to node-1.
@@ -58,19 +59,23 @@ type testNode struct {
 
 func (n testNode) GetID() string { return n.id }
 
-func (f *fixture) GetCatalog() *chain.Catalog              { return f.catalog }
-func (*fixture) GetConflicts() *replica.Conflicts          { return noConflicts }
-func (*fixture) GetRestoredStores() replica.RestoredStores { return nil }
-func (f *fixture) IsPeerResponsive(string) bool            { return !f.isPeerUnresponsive }
+func (f *fixture) GetCatalog() *chain.Catalog   { return f.catalog }
+func (f *fixture) IsPeerResponsive(string) bool { return !f.isPeerUnresponsive }
 
-var noConflicts = &replica.Conflicts{}
-
-func (f *fixture) GetSnapshot(shard chain.ShardCode) *storage.ShardSnapshot {
-	return f.db.GetSnapshot(shard)
+// ConfirmCuts implements Cuts. Each shard has one cut, which is always the current state of storage.
+func (f *fixture) ConfirmCuts(ctx context.Context, _ []chain.ShardCode) (query.ConfirmedCuts, error) {
+	cuts, states := query.ConfirmedCuts{Catalog: f.catalog}, []*coverage.ShardState{}
+	for shard := range chain.ShardCode(len(f.stores)) {
+		owned, _ := f.AwaitOwnedCut(ctx, shard, cut.ID{Incarnation: 1})
+		cuts.IDs, states = append(cuts.IDs, owned.Cut.ID), append(states, owned.State)
+	}
+	cuts.Status = coverage.NewTracker(f.services[0].getRevision().layout).NewChainStatus(states)
+	return cuts, nil
 }
 
-func (*fixture) AwaitReadBarrier(context.Context, uint64, []chain.ShardCode) ([]chain.StoreCode, error) {
-	return nil, nil
+func (f *fixture) AwaitOwnedCut(_ context.Context, shard chain.ShardCode, id cut.ID) (*reader.OwnedCut, error) {
+	c, cells := &cut.Cut{Stamp: cut.Stamp{ID: id}, Stores: []cut.StoreState{{Store: shard}}}, f.db.GetSnapshot(shard)
+	return &reader.OwnedCut{Cut: c, Sums: &sums.Snapshot{Cells: cells}, State: coverage.NewShardState(c, cells, nil)}, nil
 }
 
 func (f *fixture) CallPeer(ctx context.Context, _ string, request []byte) ([]byte, error) {
@@ -97,7 +102,7 @@ func newFixture(t testing.TB, dayCount cell.Day) *fixture {
 		})
 		shards = append(shards, chain.Shard{Replicas: []string{id}})
 		f.services[index] = &Service{
-			Node: testNode{f, id}, Budget: budget.New(4, nil), ListChainStatuses: f.listChainStatuses,
+			Node: testNode{f, id}, Budget: budget.New(4, nil), Cuts: f,
 			GetTime: func() time.Time { return f.getTime().Add(f.clockError) },
 		}
 	}
@@ -132,14 +137,6 @@ func (f *fixture) requireNoError(err error) {
 
 func (f *fixture) getTime() time.Time { return f.today.Time().Add(12 * time.Hour) }
 
-func (f *fixture) listChainStatuses(context.Context) (*chain.Catalog, []*coverage.Status) {
-	statuses := make([]*coverage.Status, len(f.stores))
-	for shard, tracker := range f.services[0].getRevision().trackers {
-		statuses[shard] = tracker.GetLocalStatus(chain.ShardCode(shard), f.GetSnapshot(chain.ShardCode(shard)), noConflicts)
-	}
-	return f.catalog, statuses
-}
-
 func sortCells(cells map[cell.Key]cell.Values) (sorted []cell.Cell) {
 	for key, values := range cells {
 		sorted = append(sorted, cell.Cell{Key: key, Values: values})
@@ -166,7 +163,7 @@ func (f *fixture) publishCells(code int, changes map[cell.Key]cell.Values) {
 	}
 	for _, block := range delta.Blocks { // An expired day takes no patch.
 		day := cell.Day(block.Day)
-		_, block.Replace = f.GetSnapshot(chain.ShardCode(code)).FindExpiredDay(day, day)
+		_, block.Replace = f.db.GetSnapshot(chain.ShardCode(code)).FindExpiredDay(day, day)
 		if block.Replace {
 			isOtherDay := func(c cell.Cell) bool { return c.Day != day }
 			block.Cells = cell.AppendRows(nil, slices.DeleteFunc(sortCells(store.cells), isOtherDay))

@@ -67,7 +67,7 @@ func (c *consumer) requireStoredHours() {
 			if key.Span > 0 || key.Day < c.today-1-cell.Day(c.catalog.HourlyRetentionDays) {
 				continue
 			}
-			isExpired, err := c.GetSnapshot(chain.ShardCode(code)).IsExpired(0, key.Day)
+			isExpired, err := c.db.GetSnapshot(chain.ShardCode(code)).IsExpired(0, key.Day)
 			c.requireNoError(err)
 			name := formatKey(fmt.Sprint("S", code), int(key.Day-firstDay))
 			requireEqual(c.t, "hours_expired of "+name,

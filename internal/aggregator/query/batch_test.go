@@ -37,7 +37,7 @@ func buildHeatMapQueries(total *model.Query) []model.Query {
 	return []model.Query{*total, ranking, grid}
 }
 
-func TestBatchPassesOneBarrier(t *testing.T) {
+func TestBatchConfirmsItsCutsOnce(t *testing.T) {
 	c, query := newLoadedCluster(t, 1)
 	const staleTag = 1
 	batch := c.executeBatch(0, staleTag, buildHeatMapQueries(query)...)
@@ -45,35 +45,32 @@ func TestBatchPassesOneBarrier(t *testing.T) {
 	assertRows(t, batch.Results[2], "[S0 9 1]", "[S1 9 10]")
 	assertEqual(t, batch.Results[2].GetTotal("sales_cents"), 11)
 	assertEqual(t, fmt.Sprint(batch.Stores, batch.Versions), "[31] [1 1 1 1 1]")
-	assertEqual(t, c.nodes[0].barrierCount.Load(), 1)
+	assertEqual(t, c.nodes[0].confirmationCount.Load(), 1)
 }
 
-// interceptingNode calls onLaterRound before each sub-query that reads the snapshots of an earlier one.
+// interceptingNode calls onLaterRound before each sub-query that follows an earlier round.
 type interceptingNode struct {
 	*testNode
 	onLaterRound func()
 }
 
 func (n *interceptingNode) CallPeer(ctx context.Context, id string, encoded []byte) ([]byte, error) {
-	if request := (&querypb.Request{}); decodeMessage(encoded, request) == nil && request.ReadsKnownSnapshots {
+	if request := (&querypb.Request{}); decodeMessage(encoded, request) == nil && request.IsFollowUp {
 		n.onLaterRound()
 	}
 	return n.testNode.CallPeer(ctx, id, encoded)
 }
 
 func TestBatchIsOneSnapshotWhenAStoreChangesBetweenRounds(t *testing.T) {
-	for isPinLost, expectedSales := range map[bool]int{false: 10, true: 20} {
+	for isCutReleased, expectedSales := range map[bool]int{false: 10, true: 20} {
 		c, query := newLoadedCluster(t, 5)
 		c.nodes[0].Coordinator = c.newCoordinator(&interceptingNode{c.nodes[0], sync.OnceFunc(func() {
 			c.setSales(1, 20)
-			for _, node := range c.nodes {
-				node.AdvanceSums()
-				if isPinLost {
-					node.getRevision().pinnedSnapshots.Clear()
-				}
+			c.sealCuts()
+			if isCutReleased {
+				c.releaseOldCuts()
 			}
 		})})
-		c.nodes[0].hedgeLimiter.Burst = 0 // A hedge goes to a replica without the pin.
 		batch := c.executeBatch(0, 0, buildHeatMapQueries(query)...)
 		assertRows(t, batch.Results[0], fmt.Sprintf("[%d]", 11101+expectedSales))
 		assertRows(t, batch.Results[2], "[S0 9 1]", fmt.Sprintf("[S1 9 %d]", expectedSales))
@@ -87,7 +84,8 @@ func TestTagChangesWithAnythingThatTheAnswerDependsOn(t *testing.T) {
 	tag := c.executeBatch(0, 0, *query).Tag
 	for index, change := range []func(){
 		func() { c.setSales(1, 20) },
-		func() { c.now = parseJanuaryTime(t, "09 10:00") },
+		func() { query.To = "2027-02-01" },
+		func() { c.now = parseJanuaryTime(t, "31 10:00").AddDate(0, 0, 1) }, // Every store is then behind.
 		func() { query.GroupBy = []string{"day"} },
 		func() {
 			for _, node := range c.nodes {

@@ -147,6 +147,7 @@ func (c benchmarkChain) publishHours(first, stride int, hourCount uint64) {
 func (c benchmarkChain) maintainSums() time.Duration {
 	node := c.nodes[0]
 	return measureCPUTime(func() {
+		node.cluster.sealCuts()
 		node.AdvanceSums()
 		time.Sleep(4 * time.Second) // No task is deferred once the shards are quiet.
 		for isPending := true; isPending; isPending = testutil.ToFloat64(node.metrics.pendingSums) > 0 {

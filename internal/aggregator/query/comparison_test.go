@@ -54,9 +54,8 @@ func TestDayOfAFencedGatewayIsLeftOutBeforeAVersionListsIt(t *testing.T) {
 	c.conflicts.Store(&replica.Conflicts{})
 	assertRows(t, c.execute(0, query), "[-590 -590]")
 
-	// The conflict arrives after an early scan has started.
-	time.Sleep(minIdleDuration)
-	c.nodes[0].onBarrier = func() { c.conflicts.Store(&replica.Conflicts{1: {First: day, Last: day}}) }
+	// The conflict arrives after the query has been planned.
+	c.nodes[0].onConfirmation = func() { c.conflicts.Store(&replica.Conflicts{1: {First: day, Last: day}}) }
 	assertRows(t, c.execute(0, query), "[10 10]")
 }
 

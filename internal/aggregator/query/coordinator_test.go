@@ -42,7 +42,8 @@ func TestQueryIsAnsweredDespiteFault(t *testing.T) {
 	for name, inject := range map[string]func(c *testCluster){
 		"peers down":            func(c *testCluster) { c.nodes[2].isDown.Store(true); c.nodes[3].isDown.Store(true) },
 		"peers paused":          func(c *testCluster) { c.nodes[2].isPaused.Store(true); c.nodes[3].isPaused.Store(true) },
-		"local barrier blocked": func(c *testCluster) { c.nodes[0].isBarrierBlocked.Store(true) },
+		"local cuts missing":    func(c *testCluster) { c.nodes[0].isLagging.Store(true) },
+		"peers lack the cuts":   func(c *testCluster) { c.nodes[2].isLagging.Store(true); c.nodes[3].isLagging.Store(true) },
 		"local node recovering": func(c *testCluster) { c.nodes[0].isRecovering.Store(true) },
 		"peers overloaded": func(c *testCluster) {
 			c.nodes[2].admitRequest().AddBytes(budget.MaxBytes)
@@ -107,9 +108,7 @@ func TestUnreachableShardIsListed(t *testing.T) {
 func TestOverloadedReplicasRefuseWithoutWaitingForOtherShards(t *testing.T) {
 	c, query := newLoadedCluster(t, 5)
 	query.AllowPartial = true
-	for _, node := range c.nodes {
-		node.isBarrierBlocked.Store(true)
-	}
+	c.nodes[0].isLagging.Store(true)
 	for _, node := range c.nodes[1:4] { // The replicas of shard 1.
 		node.admitRequest().AddBytes(budget.MaxBytes)
 	}
@@ -125,24 +124,23 @@ func TestPeerThatAnswersOtherSubqueriesIsNotHedged(t *testing.T) {
 		slow := &attempt{execution: x, assignment: assignment{nodeID: "node-1"}, start: time.Now(), isFirst: true}
 		slow.getCost = func() time.Duration { return 0 }
 		time.Sleep(2 * hedgeInterval)
-		other := &execution{Coordinator: x.Coordinator, revision: x.revision}
+		cuts, _ := x.ConfirmCuts(t.Context(), []chain.ShardCode{1})
+		other := &execution{Coordinator: x.Coordinator, revision: x.revision, cutIDs: cuts.IDs}
 		assertEqual(t, other.runAssignment(t.Context(), assignment{"node-1", []chain.ShardCode{1}}, nil).cause, nil)
 		assertEqual(t, slow.checkProgress(), hedge.Working)
 		time.Sleep(2 * hedgeInterval)
 		assertEqual(t, slow.checkProgress(), hedge.Late)
-		x.pinned = []reportedStatus{}
-		assertEqual(t, slow.checkProgress(), hedge.Working) // A later round needs that peer's snapshots.
 	})
 }
 
-// executeInBackground starts query on node-0, and returns once it has called the read barrier barrierCount times.
-func executeInBackground(ctx context.Context, c *testCluster, query *model.Query, barrierCount int64) <-chan error {
+// executeInBackground starts query on node-0, and returns once it has asked for its cuts confirmationCount times.
+func executeInBackground(ctx context.Context, c *testCluster, query *model.Query, confirmationCount int64) <-chan error {
 	done := make(chan error, 1)
 	go func() {
 		_, err := c.nodes[0].Execute(ctx, query)
 		done <- err
 	}()
-	for c.nodes[0].barrierCount.Load() < barrierCount && len(done) == 0 {
+	for c.nodes[0].confirmationCount.Load() < confirmationCount && len(done) == 0 {
 		time.Sleep(time.Millisecond)
 	}
 	return done
@@ -189,7 +187,7 @@ func TestQueryRetriesAcrossRevisionChange(t *testing.T) {
 func TestCancelledQueryIsNotAPartialAnswer(t *testing.T) {
 	c, query := newLoadedCluster(t, 1)
 	query.AllowPartial = true
-	c.nodes[0].isBarrierBlocked.Store(true)
+	c.nodes[0].isConfirmationBlocked.Store(true)
 	ctx, cancel := context.WithCancel(t.Context())
 	done := executeInBackground(ctx, c, query, 1)
 	cancel()
@@ -199,6 +197,7 @@ func TestCancelledQueryIsNotAPartialAnswer(t *testing.T) {
 func TestPausedMajorityMakesStoresUnavailable(t *testing.T) {
 	t.Parallel()
 	c, query := newLoadedCluster(t, 3)
+	c.sealCuts()
 	for code := range chain.StoreCode(5) {
 		c.nodes[0].unavailable.Store(code, nil)
 	}
@@ -266,7 +265,7 @@ func TestSumsAreNotCarriedToAnotherDB(t *testing.T) {
 
 func TestQueryTimesOut(t *testing.T) {
 	c, query := newLoadedCluster(t, 1)
-	c.nodes[0].isBarrierBlocked.Store(true)
+	c.nodes[0].isConfirmationBlocked.Store(true)
 	synctest.Test(t, func(t *testing.T) {
 		_, err := c.nodes[0].Execute(t.Context(), query)
 		assertRefusal(t, err, 503, client.CodeOverloaded, "did not finish within 1m0s")
@@ -278,10 +277,10 @@ func TestOverloadedCoordinatorHedgesOnlySilentPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		coordinator := c.newCoordinator(c.nodes[0])
 		reservation, _ := coordinator.budget.AdmitRequest()
-		run, _ := coordinator.planBatch(t.Context(), reservation, []model.Query{*query})
 		a := &attempt{
-			execution: run.newExecution(run.listEntries(false)), assignment: assignment{"node-1", []chain.ShardCode{1}},
-			start: time.Now(), isFirst: true, getCost: func() time.Duration { return 0 },
+			execution:  coordinator.planExecution(t, reservation, *query),
+			assignment: assignment{"node-1", []chain.ShardCode{1}},
+			start:      time.Now(), isFirst: true, getCost: func() time.Duration { return 0 },
 		}
 		var group sync.WaitGroup
 		for range 400 {

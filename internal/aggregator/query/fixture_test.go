@@ -49,6 +49,7 @@ type testCluster struct {
 	// now is every node's clock. The zero value leaves the time to the median store.
 	now       time.Time
 	conflicts atomic.Pointer[replica.Conflicts]
+	cuts      testCuts
 	// registries and coordinators hold those of the last newCoordinator for each node id.
 	registries   map[string]*prometheus.Registry
 	coordinators map[string]*Coordinator
@@ -64,12 +65,14 @@ type testNode struct {
 	catalog atomic.Pointer[chain.Catalog]
 	// isDown fails calls to the node, and isPaused blocks them.
 	isDown, isPaused, isUnresponsive, isRecovering, isSlow atomic.Bool
-	isBarrierBlocked                                       atomic.Bool
-	unavailable                                            sync.Map // chain.StoreCode to nil.
+	// isLagging keeps the node from publishing cuts.
+	isConfirmationBlocked, isLagging atomic.Bool
+	// unavailable has the stores for which this replica is not ready.
+	unavailable sync.Map // chain.StoreCode to nil.
 	// panicMethod names a method of Node that panics.
-	panicMethod                atomic.Value
-	barrierCount, requestCount atomic.Int64
-	onBarrier                  func() // May be nil.
+	panicMethod                     atomic.Value
+	confirmationCount, requestCount atomic.Int64
+	onConfirmation                  func() // May be nil.
 }
 
 func parseDay(t testing.TB, text string) cell.Day {
@@ -129,6 +132,7 @@ func newTestCluster(t testing.TB, directory string, catalog *chain.Catalog, node
 		t: t, db: db, directory: directory, sumsDirectory: t.TempDir(), catalog: catalog, index: chain.NewIndex(catalog),
 		stores: make([]storeState, len(catalog.Stores)),
 	}
+	c.cuts.sealed, c.cuts.readers = map[chain.ShardCode]sealedCut{}, map[readerShard]*readerCuts{}
 	c.coordinators = map[string]*Coordinator{}
 	c.conflicts.Store(&replica.Conflicts{})
 	c.registries = map[string]*prometheus.Registry{}
@@ -170,6 +174,27 @@ func (n *testNode) Execute(ctx context.Context, query *model.Query) (*model.Resu
 	return n.Coordinator.Execute(ctx, reservation, query)
 }
 
+// planBatch returns a run whose queries are planned.
+func (c *Coordinator) planBatch(t testing.TB, reservation *budget.Reservation, queries ...model.Query) *batchRun {
+	_, err := c.ConfirmCuts(context.Background(), nil) // The reader then has the chain's time.
+	assertEqual(t, err, nil)
+	run := c.newBatchRun(reservation, queries, &retryState{})
+	assertEqual(t, run.planQueries(context.Background()), nil)
+	run.releasePermit()
+	return run
+}
+
+// planExecution returns the execution that has owners serve queries at the current cuts.
+func (c *Coordinator) planExecution(t testing.TB, reservation *budget.Reservation, queries ...model.Query) *execution {
+	run := c.planBatch(t, reservation, queries...)
+	assertEqual(t, run.pinCuts(context.Background()), nil)
+	run.release()
+	return &execution{
+		Coordinator: c, revision: run.revision, reservation: reservation, jobs: listJobs(run.listEntries(false)),
+		cutIDs: run.cuts.IDs, unavailable: run.cuts.Unavailable,
+	}
+}
+
 // admitRequest returns a reservation that lasts until the test ends.
 func (n *testNode) admitRequest() *budget.Reservation {
 	reservation, err := n.budget.AdmitRequest()
@@ -198,6 +223,8 @@ func (c *testCluster) publish(code chain.StoreCode, summary *wire.Summary, chang
 	if err := errors.Join(c.db.Stage(delta), c.db.Sync()); err != nil {
 		c.t.Fatal(err)
 	}
+	c.cuts.mutex.Lock()
+	defer c.cuts.mutex.Unlock()
 	c.db.Publish([]crdt.StoreHead{{Store: code, Head: crdt.GetHead(summary)}})
 	state.summary = summary
 }
@@ -236,12 +263,9 @@ func (n *testNode) injectPanic(method string) {
 	}
 }
 
-func (n *testNode) GetID() string                           { return n.id }
-func (n *testNode) GetCatalog() *chain.Catalog              { return n.catalog.Load() }
-func (*testNode) GetRestoredStores() replica.RestoredStores { return nil }
-
-func (n *testNode) GetConflicts() *replica.Conflicts { return n.cluster.conflicts.Load() }
-func (n *testNode) IsServing() bool                  { return !n.isRecovering.Load() }
+func (n *testNode) GetID() string              { return n.id }
+func (n *testNode) GetCatalog() *chain.Catalog { return n.catalog.Load() }
+func (n *testNode) IsServing() bool            { return !n.isRecovering.Load() }
 
 func (n *testNode) IsSlow(id string) bool { return n.cluster.getNode(id).isSlow.Load() }
 
@@ -255,35 +279,6 @@ func (n *testNode) GetSnapshot(shard chain.ShardCode) *storage.ShardSnapshot {
 	n.cluster.restartMutex.RLock()
 	defer n.cluster.restartMutex.RUnlock()
 	return n.cluster.db.GetSnapshot(shard)
-}
-
-func (n *testNode) AwaitReadBarrier(
-	ctx context.Context, _ uint64, shards []chain.ShardCode,
-) (unavailable []chain.StoreCode, err error) {
-	n.barrierCount.Add(1)
-	n.injectPanic("AwaitReadBarrier")
-	if n.onBarrier != nil {
-		n.onBarrier()
-	}
-	n.getCoordinator().AdvanceSums() // It stands for the node's publish hook.
-	if n.isBarrierBlocked.Load() {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	for _, shard := range shards {
-		if !slices.Contains(n.GetCatalog().Placement.Shards[shard].Replicas, n.id) {
-			return nil, fmt.Errorf("%s does not hold shard %d", n.id, shard)
-		}
-		if n.isRecovering.Load() {
-			unavailable = append(unavailable, n.GetSnapshot(shard).GetStoreCodes()...)
-		}
-	}
-	for code := range n.unavailable.Range {
-		if slices.Contains(shards, n.GetCatalog().Stores[code.(chain.StoreCode)].Shard) {
-			unavailable = append(unavailable, code.(chain.StoreCode))
-		}
-	}
-	return unavailable, nil
 }
 
 func (n *testNode) CallPeer(ctx context.Context, id string, request []byte) ([]byte, error) {

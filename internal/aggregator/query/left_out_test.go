@@ -50,16 +50,18 @@ func TestPeerSendsTheStoresOfAScopeOnce(t *testing.T) {
 	reservation, _ := c.nodes[0].budget.AdmitRequest()
 	defer reservation.Release()
 	queries := []model.Query{*buildComparison("sales_cents_change"), *buildComparison("units_change")}
-	run, err := c.nodes[0].getCoordinator().planBatch(t.Context(), reservation, queries)
-	assertEqual(t, err, nil)
+	run := c.nodes[0].planBatch(t, reservation, queries...)
+	defer run.release()
+	assertEqual(t, run.pinCuts(t.Context()), nil)
+	shard := run.revision.Catalog.Stores[1].Shard
 	request := &querypb.Request{
-		ChainRevision: run.revision.Catalog.Revision, Shards: []uint32{run.revision.Catalog.Stores[1].Shard},
-		KnownFingerprints: []uint64{0}, KnownGapFingerprints: []uint64{0},
+		ChainRevision: run.revision.Catalog.Revision, Shards: []uint32{shard}, LeftOutSpecs: 1,
+		Cuts:  []uint64{run.cuts.IDs[shard].Incarnation, run.cuts.IDs[shard].Sequence},
 		Specs: [][]byte{run.entries[0].plan.EncodedSpec, run.entries[1].plan.EncodedSpec},
 	}
 	response, err := c.nodes[1].answerPeer(t.Context(), request)
 	assertEqual(t, err, nil)
-	assertEqual(t, fmt.Sprint(response.Sums[0].LeftOut[0].Uncompared, response.Sums[1].LeftOut[0].Uncompared), "[2] []")
+	assertEqual(t, fmt.Sprint(response.Sums[0].LeftOut[0].Uncompared, response.Sums[1].LeftOut), "[2] []")
 
 	// Each entry needs the sets, because an error of the first query removes it from the batch's union.
 	assertEqual(t, run.computeResults(t.Context()), nil)

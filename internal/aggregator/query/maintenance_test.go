@@ -21,6 +21,8 @@ func (n *startingNode) IsServing() bool { return n.remainingCallCount.Add(-1) < 
 func TestSumsAreBuiltWheneverTheNodeBeginsToServe(t *testing.T) {
 	t.Parallel()
 	fixture := newGenerator(t, 2).nodes[0]
+	fixture.cluster.publish(0, buildSummary(t, "2027-02-01T00:00:00Z"), nil)
+	fixture.cluster.sealCuts()
 	for callCount := range int32(12) {
 		node, log := &startingNode{Node: fixture.node}, &strings.Builder{}
 		node.remainingCallCount.Store(callCount)
@@ -28,6 +30,7 @@ func TestSumsAreBuiltWheneverTheNodeBeginsToServe(t *testing.T) {
 			Budget: fixture.budget, Sums: fixture.sums, GetTime: fixture.getTime, GetCacheBytes: fixture.getCacheBytes,
 			Logger: slog.New(slog.NewTextHandler(log, nil)),
 		})
+		c.reader = fixture.reader
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		var group sync.WaitGroup
 		group.Go(func() { c.MaintainSums(ctx) })

@@ -62,6 +62,7 @@ func TestIncomingShardIsBuiltOnlyAfterItsCopy(t *testing.T) {
 	c, _ := newLoadedCluster(t, 5)
 	node := c.nodes[0]
 	runMaintenance := func() {
+		node.cluster.sealCuts()
 		node.AdvanceSums()
 		assertEqual(t, node.maintainShards(t.Context(), node.getRevision(), node.readMaintenanceTime()), nil)
 	}

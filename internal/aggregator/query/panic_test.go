@@ -20,31 +20,29 @@ import (
 
 func TestPanicFailsOnlyItsRequest(t *testing.T) {
 	for _, test := range []struct {
-		name, method     string
-		node             int
-		isBarrierStalled bool
+		name, method string
+		node         int
+		isLagging    bool
 	}{
-		{"local barrier", "AwaitReadBarrier", 0, false},
+		{"confirmation", "AwaitCuts", 0, false},
 		{"local scan", "GetSnapshot", 0, false},
 		{"fan-out", "CallPeer", 0, false},
-		{"peer's sub-query", "AwaitReadBarrier", 1, true},
+		{"peer's sub-query", "GetSnapshot", 1, true},
 		{"hedge", "CallPeer", 0, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			// With 3 nodes, node 0 holds every shard, and calls a peer only as a hedge.
-			c := newSmallCluster(t, map[bool]int{true: 3, false: 6}[test.isBarrierStalled], nil)
+			c := newSmallCluster(t, map[bool]int{true: 3, false: 6}[test.isLagging], nil)
 			c.publishPair(0, buildRecordedSummary(t, afterClose), 100, 110)
 			registry, node := prometheus.NewRegistry(), c.nodes[test.node]
 			node.budget = budget.New(1, registry)
-			node.panicMethod.Store(test.method)
-			c.nodes[0].isBarrierBlocked.Store(test.isBarrierStalled)
-			c.nodes[2].isDown.Store(test.isBarrierStalled)
-			setPeersBlocked := func(isBlocked bool) {
-				for _, peer := range c.nodes[1:] {
-					peer.isBarrierBlocked.Store(isBlocked)
-				}
+			c.nodes[0].isLagging.Store(test.isLagging)
+			c.nodes[2].isDown.Store(test.isLagging)
+			c.sealCuts()
+			for _, shard := range node.getRevision().heldShards { // A scan then needs the snapshots of storage again.
+				assertEqual(t, node.sums.KeepShards(func(other chain.ShardCode) bool { return other != shard }), nil)
 			}
-			setPeersBlocked(test.node == 0) // Otherwise a hedge can answer before the attempt that panics has started.
+			node.panicMethod.Store(test.method)
 			query := buildComparison("sales_cents_change")
 			_, err := c.nodes[0].Execute(t.Context(), query)
 			assertRefusal(t, err, 500, client.CodeInternal, "bug")
@@ -52,8 +50,6 @@ func TestPanicFailsOnlyItsRequest(t *testing.T) {
 				t.Errorf("counted %v panics, expected at least 1", count)
 			}
 			node.panicMethod.Store("")
-			c.nodes[0].isBarrierBlocked.Store(false)
-			setPeersBlocked(false)
 			assertRows(t, c.execute(test.node, query), "[10]")
 			assertEqual(t, readMetric(t, registry, "storesum_query_memory_bytes"), 0)
 		})
@@ -100,6 +96,8 @@ func (g *generator) editCatalog() {
 }
 
 func (c *testCluster) installCatalog(catalog *chain.Catalog) {
+	c.cuts.mutex.Lock()
+	defer c.cuts.mutex.Unlock()
 	c.catalog, c.index = catalog, chain.NewIndex(catalog)
 	c.stores = append(c.stores, make([]storeState, len(catalog.Stores)-len(c.stores))...)
 	c.db.SetCatalog(catalog)

@@ -57,7 +57,7 @@ func TestQueriesMatchReference(t *testing.T) {
 }
 
 // Each query's early scan has read an older version of one store than its barrier then allows.
-func TestQueriesMatchReferenceWhenAStoreReleasesDuringTheBarrier(t *testing.T) {
+func TestQueriesMatchReferenceWhenAStoreReleasesDuringTheConfirmation(t *testing.T) {
 	t.Parallel()
 	// With one node, no hedge outlives its query.
 	for _, seed := range []uint64{6, 14, 15, 23, 39, 55} {
@@ -68,10 +68,7 @@ func TestQueriesMatchReferenceWhenAStoreReleasesDuringTheBarrier(t *testing.T) {
 			g.publishHistory()
 			for range 40 {
 				query, code := g.drawQuery(), chain.StoreCode(g.IntN(len(g.stores)-1))
-				g.nodes[0].onBarrier = sync.OnceFunc(func() { g.advanceStore(code, []cell.Day{g.pickDay(), g.last}) })
-				if g.IntN(4) > 0 { // Otherwise the early scan leaves out the last query's shard.
-					time.Sleep(minIdleDuration)
-				}
+				g.nodes[0].onConfirmation = sync.OnceFunc(func() { g.advanceStore(code, []cell.Day{g.pickDay(), g.last}) })
 				g.checkQuery(query)
 			}
 		})
@@ -106,14 +103,17 @@ func TestEarlierSnapshotKeepsItsSums(t *testing.T) {
 	node := g.nodes[0]
 	for range 30 {
 		query := g.drawQuery()
-		run, _ := node.planBatch(t.Context(), node.admitRequest(), []model.Query{*query})
+		run := node.planBatch(t, node.admitRequest(), *query)
+		assertEqual(t, run.pinCuts(t.Context()), nil)
 		assertEqual(t, run.computeResults(t.Context()), nil)
 		expected := formatRows(run.entries[0].result)
+		run.releasePermit()
 		g.publishChanges(false)
 		g.execute(0, query)
 		g.rebuildSums(0)
 		assertEqual(t, run.computeResults(t.Context()), nil)
 		assertRows(t, run.entries[0].result, expected...)
+		run.release()
 	}
 }
 

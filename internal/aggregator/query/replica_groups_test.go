@@ -16,6 +16,7 @@ func TestGroupsAreBuiltDuringContinuousPublications(t *testing.T) {
 	c := newSmallCluster(t, 1, nil)
 	c.publishPair(0, buildRecordedSummary(t, afterClose), 100, 110)
 	node := c.nodes[0]
+	node.cluster.sealCuts()
 	node.AdvanceSums()
 	node.publishTime.Store(time.Now().Add(time.Hour).UnixNano())
 	for range 2 { // The first pass may build only bases.

@@ -26,16 +26,14 @@ func TestEmptySelectionNeedsAQuorum(t *testing.T) {
 	assertRefusal(t, err, 503, client.CodeUnavailable, "quorum")
 }
 
-func TestSlowBatchIsRepeatedAfterItsSnapshotIsLost(t *testing.T) {
+func TestSlowBatchIsRepeatedAfterItsCutIsReleased(t *testing.T) {
 	t.Parallel()
 	c, query := newLoadedCluster(t, 5)
 	c.nodes[0].Coordinator = c.newCoordinator(&interceptingNode{c.nodes[0], sync.OnceFunc(func() {
 		time.Sleep(waitTimeout)
 		c.setSales(1, 20)
-		for _, node := range c.nodes {
-			node.AdvanceSums()
-			node.getRevision().pinnedSnapshots.Clear()
-		}
+		c.sealCuts()
+		c.releaseOldCuts()
 	})})
 	assertRows(t, c.executeBatch(0, 0, buildHeatMapQueries(query)...).Results[2], "[S0 9 1]", "[S1 9 20]")
 }

@@ -41,6 +41,7 @@ func (g *generator) checkQueries() {
 // checkSums checks the invariants of each of a node's shards.
 func (g *generator) checkSums(nodeIndex int) {
 	node := g.nodes[nodeIndex]
+	node.cluster.sealCuts()
 	node.AdvanceSums()
 	for _, shard := range node.listHeldShards(node.getRevision()) {
 		if err := node.sums.GetShard(shard).GetSnapshot().CheckInvariants(); err != nil {
@@ -52,6 +53,7 @@ func (g *generator) checkSums(nodeIndex int) {
 // rebuildSums gives a node new bases, in which the days that the generator usually compares with have their detail.
 func (g *generator) rebuildSums(nodeIndex int) {
 	node := g.nodes[nodeIndex]
+	node.cluster.sealCuts()
 	node.AdvanceSums()
 	for _, code := range node.listHeldShards(node.getRevision()) {
 		shard := node.sums.GetShard(code)
