@@ -15,6 +15,8 @@ type Replica interface {
 	// StartBarrier keeps invariants B1 and B2 for the results of ListStoreStates.
 	StartBarrier(placementNumber uint64, shards []chain.ShardCode, done func(unavailable []chain.StoreCode, err error))
 	IsPeerResponsive(nodeID string) bool
+	// IsPeerStalled notices a silent peer much sooner, and is wrong more often.
+	IsPeerStalled(nodeID string) bool
 }
 
 // ShardState summarizes a replica's part in one shard.

@@ -135,7 +135,9 @@ func (n *Node) getPeer(id string) *peer {
 func (n *Node) isResponsive(id string) bool { return id == n.ID || n.Replica.IsPeerResponsive(id) }
 
 func (n *Node) listResponsiveReaders() []string {
-	return slices.DeleteFunc(slices.Clone(n.readerIDs), func(id string) bool { return !n.isResponsive(id) })
+	return slices.DeleteFunc(slices.Clone(n.readerIDs), func(id string) bool {
+		return !n.isResponsive(id) || n.Replica.IsPeerStalled(id)
+	})
 }
 
 func (n *Node) getReplica(code chain.ShardCode) *shardReplica {

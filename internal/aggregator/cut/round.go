@@ -17,7 +17,7 @@ const (
 
 // Verdict is what a read may answer for one shard.
 type Verdict struct {
-	// Cut is that of the reader's data. It is nil if the whole shard is unavailable.
+	// Cut is that of the reader's data, and has no Stores. It is nil if the whole shard is unavailable.
 	Cut *Cut
 	// unready lists the stores without a ready quorum, ascending.
 	unready []chain.StoreCode
@@ -25,14 +25,6 @@ type Verdict struct {
 
 // ListUnready returns the stores that are unavailable whatever the cut has, ascending.
 func (v Verdict) ListUnready() []chain.StoreCode { return v.unready }
-
-// GetStore returns the state that an answer reports for a store of the shard.
-func (v Verdict) GetStore(code chain.StoreCode) StoreState {
-	if _, isUnready := slices.BinarySearch(v.unready, code); isUnready || v.Cut == nil {
-		return StoreState{Store: code, IsUnavailable: true}
-	}
-	return v.Cut.GetStore(code)
-}
 
 // round is the reads that share one probe.
 //

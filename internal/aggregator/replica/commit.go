@@ -38,6 +38,16 @@ func (n *Node) expectMessage(p *peer) {
 	}
 }
 
+func (s *stall) isStalled(now time.Duration) bool {
+	return s.stallDeadline != 0 && now >= s.stallDeadline
+}
+
+// IsPeerStalled reports whether the aggregator nodeID has let stallTimeout pass since a probe or a forward.
+func (n *Node) IsPeerStalled(nodeID string) bool {
+	p := n.getPeer(nodeID)
+	return p != nil && p.isStalled(n.GetTime())
+}
+
 func (n *Node) getAnnounceDeadline() time.Duration {
 	return n.GetTime() + announceTimeout + n.quorumRoundTrip
 }
@@ -116,8 +126,7 @@ func (n *Node) expireAnnouncements(now time.Duration) {
 	}
 	hasNewSkip := false
 	for _, p := range n.peers {
-		isSkipped := p.stallDeadline != 0 && now >= p.stallDeadline || now < p.slowUntil || now >= p.responsiveUntil ||
-			p.isSlow
+		isSkipped := p.isStalled(now) || now < p.slowUntil || now >= p.responsiveUntil || p.isSlow
 		hasNewSkip = hasNewSkip || isSkipped && !p.isSkipped
 		p.isSkipped = isSkipped
 	}

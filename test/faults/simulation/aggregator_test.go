@@ -48,8 +48,8 @@ type process struct {
 	*aggregator
 	node *replica.Node
 	db   *storage.DB
-	// cuts and register run only in a world with cuts and values.
-	cuts     *cutProcess
+	cuts *cutProcess
+	// register runs only in a world with values.
 	register *registerProcess
 	// repairs runs only in a world with runsRepairs.
 	repairs repair.Controller
@@ -101,9 +101,7 @@ func (a *aggregator) startProcess() {
 		CanAdmit: p.canAdmit, SoleReplicaDelay: 700 * time.Millisecond,
 	}, a.catalog, a.catalog.Placement.Number)
 	p.readRecords()
-	if w.cuts != nil {
-		p.cuts = newCutProcess(p)
-	}
+	p.cuts = newCutProcess(p)
 	if w.values != nil {
 		p.register = newRegisterProcess(p)
 	}
@@ -140,10 +138,8 @@ func (p *process) runStep(step func()) {
 		return
 	}
 	p.node.Flush()
-	if p.cuts != nil {
-		p.cuts.node.Flush()
-		p.node.Flush()
-	}
+	p.cuts.node.Flush()
+	p.node.Flush()
 	p.disconnectRestoredStores()
 	if p.hasLostData && !p.hasLatentDamage && p.catalog == w.catalog && p.node.IsReady() && p.register.isReady() {
 		p.hasLostData = false
@@ -208,9 +204,7 @@ func (p *process) switchCatalog(catalog *chain.Catalog) {
 	p.catalog = catalog
 	p.db.SetCatalog(catalog)
 	p.node.SetCatalog(catalog, catalog.Placement.Number)
-	if p.cuts != nil {
-		p.cuts.node.SetCatalog(catalog, catalog.Placement.Number, listNodeIDs(catalog))
-	}
+	p.cuts.node.SetCatalog(catalog, catalog.Placement.Number, listNodeIDs(catalog))
 	p.readRecords()
 }
 
@@ -298,11 +292,7 @@ func (p *process) SaveState(state *wire.ReplicaState, done func(error)) {
 
 func (p *process) Publish(heads []crdt.StoreHead, done func()) {
 	p.scheduleStep(func() {
-		if p.cuts == nil {
-			p.db.Publish(heads)
-		} else {
-			p.world.cuts.recordCommits(heads, p.world.now)
-		}
+		p.world.cuts.recordCommits(heads, p.world.now)
 		done()
 	})
 }

@@ -69,7 +69,7 @@ func (w *world) startPage(p *process, done func(page)) {
 
 // startFollowingRead aims at the moment after an ack or an answer.
 func (w *world) startFollowingRead() {
-	if w.cuts != nil && !w.isScripted {
+	if !w.isScripted {
 		w.schedule(0, func() {
 			p := w.drawAggregator().process
 			w.startPage(p, func(result page) { w.readFromOwners(p, result, func(bool) {}) })
@@ -83,7 +83,14 @@ func (c *cutProcess) buildPage(verdicts []cut.Verdict, startedAt time.Duration) 
 	result := page{map[chain.StoreCode]storeAnswer{}, verdicts}
 	for store := range chain.StoreCode(storeCount) {
 		listed := &p.catalog.Stores[store]
-		state, totals := verdicts[listed.Shard].GetStore(store), c.totals[listed.Shard][store]
+		verdict, data := verdicts[listed.Shard], c.applied[listed.Shard]
+		if verdict.Cut == nil || slices.Contains(verdict.ListUnready(), store) || data.states == nil {
+			continue
+		}
+		if data.states.ID != verdict.Cut.ID {
+			w.reportFailure("%s has data of cut %v for a verdict with cut %v", p.id, data.states.ID, verdict.Cut.ID)
+		}
+		state, totals := data.states.GetStore(store), data.totals[store]
 		if state.IsUnavailable || replica.IsRestored(state.Summary, state.RestoreEpoch, listed) {
 			continue
 		}
@@ -130,7 +137,8 @@ func (w *world) readFromOwners(p *process, result page, done func(isServed bool)
 		}
 	}
 	serveRead := func(owner *cutProcess) {
-		totals, isPublished := owner.published[cutID]
+		published, isPublished := owner.published[cutID]
+		totals := published.totals
 		if !isPublished {
 			return
 		}

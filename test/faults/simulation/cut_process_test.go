@@ -1,11 +1,11 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 // storeTotals stands for the data that a reader derives from a store.
@@ -23,14 +23,28 @@ func (t shardTotals) add(other shardTotals, sign int64) shardTotals {
 	return t
 }
 
+// publishedCut is what a replica's storage has shown for a cut. Only that has whole summaries.
+type publishedCut struct {
+	totals shardTotals
+	states *cut.Cut
+}
+
+// messageCodec passes the messages to one node through the servers' encoding. It does so before the network reorders
+// them, which would only restart its stream.
+type messageCodec struct {
+	cut.Encoder
+	cut.Decoder
+}
+
 // cutProcess implements cut.Host on the real storage of a process.
 type cutProcess struct {
 	process *process
 	node    *cut.Node
 	// published has what the storage showed for each retained cut.
-	published map[cut.ID]shardTotals
-	// totals is the reader's data.
-	totals map[chain.ShardCode]shardTotals
+	published map[cut.ID]publishedCut
+	// applied is the reader's data.
+	applied map[chain.ShardCode]publishedCut
+	codecs  map[string]*messageCodec
 	// heardAt has, by sender, the latest time at which a received message was sent.
 	heardAt     map[string]time.Duration
 	clockOffset time.Duration
@@ -40,8 +54,8 @@ func newCutProcess(p *process) *cutProcess {
 	const maxStagedFrameCount = 16
 	w := p.world
 	c := &cutProcess{
-		process: p, published: map[cut.ID]shardTotals{}, totals: map[chain.ShardCode]shardTotals{},
-		heardAt: map[string]time.Duration{},
+		process: p, published: map[cut.ID]publishedCut{}, applied: map[chain.ShardCode]publishedCut{},
+		heardAt: map[string]time.Duration{}, codecs: map[string]*messageCodec{},
 	}
 	c.node = cut.NewNode(cut.Config{
 		ID: p.id, Host: c, Replica: p.node, MaxStagedBytes: maxStagedFrameCount,
@@ -61,6 +75,11 @@ func (c *cutProcess) sendToNode(nodeID string, handle func(*cutProcess)) {
 
 func (c *cutProcess) SendMessage(nodeID string, message *cut.Message) {
 	senderID, sentAt := c.process.id, c.process.world.now
+	if c.codecs[nodeID] == nil {
+		c.codecs[nodeID] = &messageCodec{}
+	}
+	codec := c.codecs[nodeID]
+	message, _ = codec.DecodeMessage(codec.EncodeMessage(message, c.process.catalog.Placement, nodeID))
 	c.sendToNode(nodeID, func(target *cutProcess) {
 		target.heardAt[senderID] = max(target.heardAt[senderID], sentAt)
 		target.node.HandleMessage(senderID, message)
@@ -72,10 +91,13 @@ func (c *cutProcess) PublishCut(sealed *cut.Cut, done func(isExact bool)) {
 	p.scheduleStep(func() {
 		isExact := cut.PublishStates(p.db, sealed.Shard, sealed.Stores)
 		var totals shardTotals
-		for _, state := range sealed.Stores {
+		states := *sealed
+		states.Stores = slices.Clone(sealed.Stores)
+		for index, state := range sealed.Stores {
 			if isExact && state.Summary != nil {
 				summary, salesCents, err := p.readVisible(state.Store)
 				totals[state.Store], isExact = storeTotals{int64(summary.GetVersion()), salesCents}, err == nil
+				states.Stores[index].Summary = summary
 			}
 		}
 		if !isExact {
@@ -83,7 +105,7 @@ func (c *cutProcess) PublishCut(sealed *cut.Cut, done func(isExact bool)) {
 			done(false)
 			return
 		}
-		c.published[sealed.ID] = totals
+		c.published[sealed.ID] = publishedCut{totals, &states}
 		done(true)
 	})
 }
@@ -106,7 +128,8 @@ func (c *cutProcess) SendFrame(readerIDs []string, base cut.ID, sealed *cut.Cut)
 		w.reportFailure("%s has not published both %v and %v", p.id, base, sealed.ID)
 	}
 	w.recordFrame(p, len(readerIDs) == 1, base, sealed)
-	frame := &cut.Frame{Base: base, Cut: sealed, Payload: after.add(before, -1), Size: 1}
+	frame := cut.DecodeFrame(cut.EncodeFrame(base, sealed, nil))
+	frame.Payload, frame.Size = publishedCut{after.totals.add(before.totals, -1), after.states}, 1
 	p.scheduleDelayedStep(w.cuts.frameTime+p.frameDelay, func() {
 		for _, id := range readerIDs {
 			c.sendToNode(id, func(target *cutProcess) {
@@ -119,22 +142,12 @@ func (c *cutProcess) SendFrame(readerIDs []string, base cut.ID, sealed *cut.Cut)
 
 func (c *cutProcess) ApplyFrame(frame *cut.Frame) {
 	if frame.Base == (cut.ID{}) {
-		if _, hasData := c.totals[frame.Cut.Shard]; hasData {
+		if _, hasData := c.applied[frame.Cut.Shard]; hasData {
 			c.process.world.recordEvent("reader reloaded", c.process.id, frame.Cut.Shard)
 		}
-		delete(c.totals, frame.Cut.Shard)
+		delete(c.applied, frame.Cut.Shard)
 	}
-	c.totals[frame.Cut.Shard] = c.totals[frame.Cut.Shard].add(frame.Payload.(shardTotals), 1)
+	changes := frame.Payload.(publishedCut)
+	c.applied[frame.Cut.Shard] = publishedCut{c.applied[frame.Cut.Shard].totals.add(changes.totals, 1), changes.states}
 	c.process.world.injectFaultAfterFrame(c.process, frame.Cut.Shard)
-}
-
-// waitForCut calls send with the replica's reply once the gateway may have it. Without cuts, that is at once.
-func (c *cutProcess) waitForCut(
-	store chain.StoreCode, pushed *wire.Summary, reply *wire.AggregatorMessage, send func(*wire.AggregatorMessage),
-) {
-	if c == nil {
-		send(reply)
-	} else {
-		c.node.SendReply(store, pushed, reply, send)
-	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/crdt"
 )
 
-// cutWorld is the part of a world in which queries and acks use package cut.
+// cutWorld is the part of a world that concerns package cut.
 type cutWorld struct {
 	// frameTime is what a sealer takes to compute a frame.
 	frameTime time.Duration
@@ -93,11 +93,11 @@ func addReaders(catalog *chain.Catalog) *chain.Catalog {
 	return catalog
 }
 
-// newStoppedCutWorld has cuts and a register, and needs world.startProcesses.
+// newStoppedCutWorld has a register, and needs world.startProcesses.
 func newStoppedCutWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world {
 	w := newStoppedWorld(random, catalog, isScripted)
 	w.maxLostCount = (len(catalog.Placement.Shards[0].Replicas) - 1) / 2
-	w.cuts, w.values = newCutWorld(), map[*chain.Catalog]*catalogValue{}
+	w.values = map[*chain.Catalog]*catalogValue{}
 	w.addValue(catalog, nil)
 	return w
 }
@@ -291,7 +291,7 @@ func (w *world) requireRecovery() {
 	}
 }
 
-// runCutSeeds has a low default, since a seed takes several times as long as one without cuts.
+// runCutSeeds has a low default, since its worlds have more nodes.
 func runCutSeeds(t *testing.T, runSeed func(seed uint64) *scheduler, requiredEvents ...string) {
 	count := *seedCount
 	if count == defaultSeedCount {

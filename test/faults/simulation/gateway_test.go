@@ -102,7 +102,7 @@ func (g *gateway) openConnection() {
 	c.process = c.target.process
 	c.session = replica.NewSession(g.store, func(message *wire.AggregatorMessage) {
 		w.checkConfirmation(g.store, c, message)
-		c.process.cuts.waitForCut(g.store, c.lastPush, message, func(reply *wire.AggregatorMessage) {
+		c.process.cuts.node.SendReply(g.store, c.lastPush, message, func(reply *wire.AggregatorMessage) {
 			w.sendMessage(c.target.id, g.id, func() {
 				if g.connection == c {
 					g.handleMessage(reply)
@@ -172,7 +172,7 @@ func (g *gateway) handleMessage(message *wire.AggregatorMessage) {
 	case *wire.AggregatorMessage_Grant:
 		w.recordGrant(g, body.Grant)
 	case *wire.AggregatorMessage_Ack:
-		w.recordAck(g, crdt.GetHead(g.request.GetPush().Summary))
+		w.recordAck(g, g.request.GetPush().Summary)
 		w.injectFork(g)
 		w.startFollowingRead()
 	case *wire.AggregatorMessage_Diverged:

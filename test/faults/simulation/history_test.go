@@ -22,8 +22,10 @@ type content struct {
 type storeHistory struct {
 	sent map[crdt.Head]content
 	// decided holds the content of each version that was acked or answered, and newest the last of them.
-	decided   map[uint64]content
-	newest    crdt.Head
+	decided map[uint64]content
+	newest  crdt.Head
+	// shown is newest without the acks of announcements and partial versions, which promise only durability.
+	shown     crdt.Head
 	grants    []*wire.Grant
 	claimants map[uint64]*uplink.Protocol // By epoch.
 	acks      []crdt.Head
@@ -98,8 +100,11 @@ func (w *world) recordGrant(g *gateway, grant *wire.Grant) {
 	w.checkAcksSurvive(g.store, h.acks, []*wire.Grant{grant})
 }
 
-func (w *world) recordAck(g *gateway, ack crdt.Head) {
-	h := &w.history[g.store]
+func (w *world) recordAck(g *gateway, pushed *wire.Summary) {
+	h, ack := &w.history[g.store], crdt.GetHead(pushed)
+	if len(pushed.BaseVersions) == 0 && h.shown.Less(ack) {
+		h.shown = ack
+	}
 	w.recordEvent("ack", g.id, g.connection.target.id, ack)
 	h.acks = append(h.acks, ack)
 	w.checkAcksSurvive(g.store, []crdt.Head{ack}, h.grants)
@@ -141,28 +146,9 @@ func (w *world) recordDecision(store chain.StoreCode, head crdt.Head) {
 
 var errUnavailable = errors.New("unavailable")
 
-// startQuery reads one store through the barrier of one aggregator, or from its cuts, and checks the answer.
+// startQuery reads a page at one aggregator, and passes on its answer for store.
 func (w *world) startQuery(p *process, store chain.StoreCode, done func(*wire.Summary, error)) {
-	if w.cuts != nil {
-		w.startPage(p, func(result page) { done(result.getSummary(store)) })
-		return
-	}
-	before := w.history[store]
-	p.runStep(func() {
-		shards := []chain.ShardCode{p.catalog.Stores[store].Shard}
-		p.node.StartBarrier(p.catalog.Placement.Number, shards, func(unavailable []chain.StoreCode, err error) {
-			if err != nil || slices.Contains(unavailable, store) || (*p.node.GetRestoredStores())[store] > 0 {
-				done(nil, errUnavailable)
-				return
-			}
-			summary, salesCents, err := p.readVisible(store)
-			if err == nil {
-				_, hasConflict := (*p.node.GetConflicts())[store]
-				w.checkAnswer(p, store, storeAnswer{summary, salesCents, hasConflict}, before)
-			}
-			done(summary, err)
-		})
-	})
+	w.startPage(p, func(result page) { done(result.getSummary(store)) })
 }
 
 func (p *process) readVisible(store chain.StoreCode) (*wire.Summary, int64, error) {
@@ -186,8 +172,11 @@ func (w *world) checkAnswer(p *process, store chain.StoreCode, answer storeAnswe
 	summary := answer.summary
 	head := crdt.GetHead(summary)
 	w.recordEvent("answer", p.id, store, head)
-	if head.Version < before.newest.Version && (summary != nil || before.newest.Version > w.lostVersions[store]) {
-		w.reportFailure("store %d: %s answered %+v after %+v was acked or answered", store, p.id, head, before.newest)
+	if head.Version < before.shown.Version && (summary != nil || before.shown.Version > w.lostVersions[store]) {
+		w.reportFailure("store %d: %s answered %+v after %+v was acked or answered", store, p.id, head, before.shown)
+	}
+	if h := &w.history[store]; h.shown.Less(head) {
+		h.shown = head
 	}
 	if (content{summary.GetDigest(), answer.salesCents}) != before.sent[head] {
 		w.reportFailure("store %d: %s answered %+v with cells that no gateway had", store, p.id, head)

@@ -228,7 +228,7 @@ func TestMajorityOfOldDisksAnswersItsVersionUntilTheGatewayReturns(t *testing.T)
 	w.runScript("backup a b; kill c; release g0; wait 1s")
 	w.requireDescription(t, "g0: version 2, acked 2")
 	w.loseMajority()
-	w.history[0].newest = crdt.Head{}
+	w.history[0].newest, w.history[0].shown = crdt.Head{}, crdt.Head{}
 	w.runScript("kill g0; restore a b; start a b c; wait 5s")
 	w.requireDescription(t, "a: holds 1, answers 1")
 	w.runScript("start g0; wait 5s")

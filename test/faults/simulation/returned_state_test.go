@@ -102,7 +102,7 @@ func (w *world) forgetHistory() {
 	clear(h.claimants)
 	clear(h.sent)
 	clear(h.decided)
-	h.newest, h.grants, h.acks = crdt.Head{}, nil, nil
+	h.newest, h.shown, h.grants, h.acks = crdt.Head{}, crdt.Head{}, nil, nil
 }
 
 // Replica c is down while the gateway ends a loss. It has lost no vote, so one empty disk beside it is no majority.

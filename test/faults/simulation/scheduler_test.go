@@ -21,7 +21,6 @@ var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed to run")
 	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds to run")
 	failsFast = flag.Bool("stop-at-failure", false, "run no further seeds after a failure")
-	usesCuts  = flag.Bool("cuts", false, "run every workload with cuts")
 	isTraced  = flag.Bool("print-events", false, "print faults, acks and answers")
 )
 

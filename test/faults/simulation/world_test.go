@@ -50,7 +50,7 @@ type world struct {
 
 	maxLostCount int           // Of aggregators that have lost data and are not ready again.
 	tickInterval time.Duration // The longest time between two ticks.
-	cuts         *cutWorld     // Nil unless queries and acks use cuts.
+	cuts         *cutWorld
 	// values has each proposed catalog. It is nil unless the aggregators commit catalogs in the register.
 	values map[*chain.Catalog]*catalogValue
 }
@@ -64,9 +64,6 @@ func (w *world) drawAggregator() *aggregator { return w.aggregators[w.random.Int
 // newWorld starts the aggregators, the gateways, the analysts and the operator.
 func newWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world {
 	w := newStoppedWorld(random, catalog, isScripted)
-	if *usesCuts {
-		w.cuts = newCutWorld()
-	}
 	w.startProcesses()
 	return w
 }
@@ -74,7 +71,7 @@ func newWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world
 func newStoppedWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world {
 	return &world{
 		scheduler: newScheduler(random), catalog: catalog, till: till{now: startTime}, isScripted: isScripted,
-		maxLostCount: (len(catalog.Aggregators) - 2) / 2, tickInterval: 60 * time.Millisecond,
+		maxLostCount: (len(catalog.Aggregators) - 2) / 2, tickInterval: 60 * time.Millisecond, cuts: newCutWorld(),
 	}
 }
 
