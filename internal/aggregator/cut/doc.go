@@ -1,6 +1,6 @@
 // Package cut lets any node answer a query from derived data, with no read barrier and no fan-out, and still report no
 // older version than an earlier answer or ack. It has no goroutines, clock or I/O of its own, so a seeded simulation
-// runs the same code as a server. It keeps nothing on a disk. No server runs it yet; see journal/decisions/cuts.md.
+// runs the same code as a server. It keeps nothing on a disk. See journal/decisions/cuts.md.
 //
 // # Terms
 //

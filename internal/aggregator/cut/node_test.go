@@ -105,7 +105,7 @@ func TestDoneFunctionCanStartARead(t *testing.T) {
 	var startRead func()
 	startRead = func() {
 		n.StartRead(shards, func(verdicts []Verdict) {
-			if !verdicts[3].GetStore(3).IsUnavailable {
+			if verdicts[3].Cut != nil {
 				answerCount++
 			}
 			if readCount++; readCount < 5 {

@@ -116,9 +116,9 @@ func (r *round) judgeShard(view *shardView, applied *Cut, isSamePlacement func(*
 	return j
 }
 
-// StartRead calls done, from a later Flush, with a Verdict for each of shards. The reader's data is that of their cuts
-// during the call. The next Flush sends a probe, so a busy caller starts its reads in batches. It confirms its catalog
-// separately.
+// StartRead calls done, from a later Flush, with a Verdict for each of shards, which it must not change. The reader's
+// data is that of their cuts during the call. The next Flush sends a probe, so a busy caller starts its reads in
+// batches. It confirms its catalog separately.
 func (n *Node) StartRead(shards []chain.ShardCode, done func([]Verdict)) {
 	if minProbeID := n.lastProbe.Sequence + 1; len(n.rounds) == 0 || n.rounds[len(n.rounds)-1].minProbeID < minProbeID {
 		n.rounds = append(n.rounds, newRound(minProbeID))
@@ -138,6 +138,8 @@ func (n *Node) finishReads(r *round, now time.Duration) bool {
 		return j
 	}
 	quorumTimeout := noQuorumTimeout + n.GetRoundTrip()
+	var lastShards []chain.ShardCode
+	var lastVerdicts []Verdict
 	r.reads = slices.DeleteFunc(r.reads, func(pending read) bool {
 		age := now - pending.startedAt
 		isAwaited := func(code chain.ShardCode) bool {
@@ -151,10 +153,13 @@ func (n *Node) finishReads(r *round, now time.Duration) bool {
 			r.awaitedShard = pending.shards[index]
 			return false
 		}
-		verdicts := make([]Verdict, len(pending.shards))
-		for index, code := range pending.shards {
-			verdicts[index] = getJudgment(code).Verdict
+		if !slices.Equal(pending.shards, lastShards) { // Most reads are of every shard.
+			lastShards, lastVerdicts = pending.shards, make([]Verdict, len(pending.shards))
+			for index, code := range pending.shards {
+				lastVerdicts[index] = getJudgment(code).Verdict
+			}
 		}
+		verdicts := lastVerdicts
 		n.calls = append(n.calls, func() { pending.done(verdicts) })
 		return true
 	})

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"time"
 )
 
 // checkOrder reports each answer that starts after an observation and has a lower version of the store.
@@ -25,6 +26,15 @@ func checkOrder(report *Report, check, storeID string, observations []observatio
 				storeID, earlier.Node, earlier.Version, formatTimestamp(earlier.Time), later)
 		}
 	}
+}
+
+func findLastAnswerStart(answers []*answer, storeID string) (start time.Time) {
+	for _, source := range answers {
+		if _, isReported := source.Versions[storeID]; isReported && source.Start.After(start) {
+			start = source.Start
+		}
+	}
+	return start
 }
 
 func listObservations(storeID string, answers []*answer) (observations []observation) {

@@ -22,9 +22,16 @@ type capture struct {
 	summaries map[string]*wire.Summary // Of the latest push.
 	restored  map[string]*wire.Summary // Of the latest reply to a restore.
 	acks      map[string][]observation
+	// reserved has the versions of the announcements and partial versions.
+	reserved  map[storeVersion]bool
 	conflicts map[string][]savedConflict
 	// transfers holds the known prefix of each fragmented message. It outlives connections, as transfers do.
 	transfers map[transferKey][]byte
+}
+
+type storeVersion struct {
+	storeID string
+	version uint64
 }
 
 type transferKey struct {
@@ -41,7 +48,7 @@ type savedConflict struct {
 func newCapture(report *Report) *capture {
 	return &capture{
 		report: report, summaries: map[string]*wire.Summary{}, restored: map[string]*wire.Summary{},
-		pushes: map[string][]push{}, acks: map[string][]observation{},
+		pushes: map[string][]push{}, acks: map[string][]observation{}, reserved: map[storeVersion]bool{},
 		conflicts: map[string][]savedConflict{}, transfers: map[transferKey][]byte{},
 	}
 }
@@ -152,6 +159,7 @@ func (c *connectionRecorder) decodeRequest(data []byte) *wire.Fragment {
 		c.lastPush, c.manifestDigest, c.hasPushedCells = encoded, nil, c.hasPushedCells || len(delta.Blocks) > 0
 		c.pushes[c.caller.ID] = append(c.pushes[c.caller.ID], sent)
 		c.summaries[c.caller.ID] = delta.GetSummary()
+		c.reserved[storeVersion{c.caller.ID, delta.GetSummary().GetVersion()}] = len(delta.GetSummary().GetBaseVersions()) > 0
 	}
 	if days := message.GetFencedDays(); days != nil {
 		c.fencedDays = days
@@ -205,6 +213,18 @@ func (c *capture) getLatestSummary(storeID string) *wire.Summary {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.summaries[storeID]
+}
+
+// listAcks dates the ack of an announcement or a partial version to finalTime at the earliest. It promises only that
+// the version is durable, so the answers from then on must have it.
+func (c *capture) listAcks(storeID string, finalTime time.Time) []observation {
+	acks := slices.Clone(c.acks[storeID])
+	for index, ack := range acks {
+		if c.reserved[storeVersion{storeID, ack.Version}] && ack.Time.Before(finalTime) {
+			acks[index].Time = finalTime
+		}
+	}
+	return acks
 }
 
 func (c *capture) getAckedVersion(storeID string) (version uint64) {

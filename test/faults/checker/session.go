@@ -303,7 +303,8 @@ func (s *session) finishRun(ctx context.Context, cancel context.CancelFunc) *His
 	}
 	for _, source := range s.listAllTills() {
 		source.Pushes = s.network.capture.pushes[source.store.ID]
-		source.Acks = s.network.capture.acks[source.store.ID]
+		finalTime := findLastAnswerStart(history.Answers, source.store.ID).Add(-time.Nanosecond)
+		source.Acks = s.network.capture.listAcks(source.store.ID, finalTime)
 		history.Stores = append(history.Stores, source.storeRecord)
 	}
 	history.Check(s.report)

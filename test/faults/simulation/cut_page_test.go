@@ -56,10 +56,14 @@ func (w *world) startPage(p *process, done func(page)) {
 		}
 	}
 	p.runStep(func() {
-		p.node.ConfirmCatalog(func(hasHalf bool) {
-			isConfirmed = hasHalf
-			finishStep()
-		})
+		if p.register == nil { // A server's confirmation can rely on the register's exclusions.
+			pendingCount, isConfirmed = 1, true
+		} else {
+			p.node.ConfirmCatalog(func(hasHalf bool) {
+				isConfirmed = hasHalf
+				finishStep()
+			})
+		}
 		p.cuts.node.StartRead([]chain.ShardCode{0, 1}, func(verdicts []cut.Verdict) {
 			result = p.cuts.buildPage(verdicts, startedAt)
 			finishStep()
