@@ -36,6 +36,7 @@ func (p instantProcess) StartBarrier(_ uint64, _ []chain.ShardCode, done func([]
 }
 
 func (instantProcess) IsPeerResponsive(string) bool { return true }
+func (instantProcess) IsPeerStalled(string) bool    { return false }
 func (instantProcess) ReleaseCut(*Cut)              {}
 func (instantProcess) ApplyFrame(*Frame)            {}
 
@@ -104,7 +105,7 @@ func TestDoneFunctionCanStartARead(t *testing.T) {
 	var startRead func()
 	startRead = func() {
 		n.StartRead(shards, func(verdicts []Verdict) {
-			if !verdicts[3].GetStore(3).IsUnavailable {
+			if verdicts[3].Cut != nil {
 				answerCount++
 			}
 			if readCount++; readCount < 5 {
