@@ -20,15 +20,15 @@ type (
 
 // ListStockOuts returns the categories that have probably run out, on the one day of request.
 func (a *Analyst) ListStockOuts(ctx context.Context, request *EstimateRequest) (*StockOuts, error) {
-	return fetchEstimate[StockOuts](ctx, a, "/v1/estimates/stock-outs", request)
+	return postJSON[StockOuts](ctx, a, "/v1/estimates/stock-outs", request)
 }
 
 // EstimateHourlySales divides the daily sales of the selected products among their hours, for up to 7 days.
 func (a *Analyst) EstimateHourlySales(ctx context.Context, request *EstimateRequest) (*HourlyEstimates, error) {
-	return fetchEstimate[HourlyEstimates](ctx, a, "/v1/estimates/hourly-sales", request)
+	return postJSON[HourlyEstimates](ctx, a, "/v1/estimates/hourly-sales", request)
 }
 
-func fetchEstimate[Reply any](ctx context.Context, a *Analyst, path string, request *EstimateRequest) (*Reply, error) {
+func postJSON[Reply any](ctx context.Context, a *Analyst, path string, request any) (*Reply, error) {
 	return sendWithFailover(ctx, a, func(ctx context.Context, replica *replica) (*Reply, error) {
 		reply := new(Reply)
 		err := replica.Call(ctx, http.MethodPost, path, request, reply)

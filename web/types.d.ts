@@ -31,6 +31,7 @@ type FiscalPeriod = DayRange & { year: number; quarter: number; period: number; 
 type CatalogReply = {
   chain_revision: number;
   min_shoppers: number;
+  currency?: string;
   currency_decimals: number;
   correction_window_days: number;
   latest_day: string | null;
@@ -232,6 +233,26 @@ type StockOutsReply = {
 };
 
 type HourlyEstimatesReply = { hours: { hour: string; estimated_sales_cents: number }[] };
+
+type SalesChange = { cents: number; low_cents: number | null; high_cents: number | null };
+type ChangeParts = Record<`${'baskets' | 'penetration' | 'units' | 'price' | 'unsplit'}_cents`, number>;
+
+type Ranking = {
+  rows: { id: string; change: SalesChange; parts?: ChangeParts }[];
+  other_count: number;
+  other_cents: number;
+  unattributed_cents: number;
+};
+
+type ExplanationReply = Record<'regions' | 'stores' | 'categories', Ranking> & {
+  coverage: Record<'unavailable' | 'behind' | 'unverified', string[]>;
+  uncompared: string[];
+  sales_cents: number;
+  current_cents: number | null;
+  previous_cents: number | null;
+  change: SalesChange | null;
+  parts: ChangeParts;
+};
 
 /** The properties of a control, which follows the URL at once. */
 type ControlProps = { scope: Scope; catalog: Catalog; updateView: UpdateView };

@@ -23,6 +23,7 @@ const (
 	AverageBasket
 	ReturnRate
 	OwnCellRate
+	UnitPrice
 	// Count is the number of measures.
 	Count
 )
@@ -134,6 +135,7 @@ var Definitions = [Count]Definition{
 	AverageBasket: defineDerived("average_basket_cents", "Average basket", UnitMoney, KindRatio, Sales, Footfall),
 	ReturnRate:    defineDerived("return_rate_bp", "Return rate", UnitRate, KindRatio, RefundCents, Sales),
 	OwnCellRate:   {Name: "own_cell_rate_bp", Label: "Own cell rate", Unit: UnitRate, Kind: KindFolding},
+	UnitPrice:     defineDerived("unit_price_cents", "Unit price", UnitMoney, KindRatio, Sales, Units),
 }
 
 func defineSum(name, label string, unit Unit, source Source, grain Grain, bounds BoundRule) Definition {

@@ -41,6 +41,11 @@ func TestClientCommands(t *testing.T) {
 	runCommand("query --from 2027-01-08 --group-by store --order-by -sales_cents --limit 1 --format csv", 0,
 		"status,,partial", "version,N2,", "warning")
 	runCommand("query --from 2027-01-08 --store N1 --format json", 0, `"status":"complete"`, `"versions":{"N1":`)
+	runCommand("explain --from 2027-01-08", 0, "TOTAL +8960 ", " +0 +0 +0 +8960 +0", "milk +8960", "N1 +4480",
+		"status: partial", "behind: S1")
+	runCommand("explain --from 2027-01-08 --compare-days 1 --store N2 --json", 0, `"price_cents":4480`)
+	runCommand("explain --from 2027-01-02", 0, "There is no change to explain")
+	runCommand("explain --from 2027-01-08 --compare-days 0", 1, "compare_days is required")
 	runCommand("query --from 2027-01-08 --store X9", 1, `"X9"`)
 	runCommand("query --from 2027-01-08 --output result.pdf", 1, `unknown format "pdf"`)
 	runCommand("query --from 2027-01-08 --output result.parquet", 0)

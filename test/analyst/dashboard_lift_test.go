@@ -18,7 +18,10 @@ func checkLiftExport(p *page) {
 	requireSubstrings(p.t, content, "Measure,Test,Test % change from 7 days earlier (like for like),Control,"+
 		"Control % change from 7 days earlier (like for like),Lift (%),Lift (%): lower bound,Lift (%): upper bound,",
 		"\nSales,4139.52,32.00,6406.40,10.00,20.00,20.00,20.00,complete,All received,,complete,Store group: Promotion,",
-		"\nFootfall,896.00,0.00,1664.00,0.00,0.00,", "\nAverage basket,4.62,32.00,3.85,10.00,20.00,")
+		"\nFootfall,896.00,0.00,1664.00,0.00,0.00,", "\nAverage basket,4.62,32.00,3.85,10.00,20.00,",
+		"\nUnits,1456.00,0.00,2704.00,0.00,0.00,", "\nUnit price,2.84,32.00,2.37,10.00,20.00,")
+	p.waitForText("#lift [data-id=units]", "Units 1,456 0.0% 2,704 0.0% 0.0%")
+	p.waitForText("#lift [data-id=price]", "Unit price 2.84 +32.0% 2.37 +10.0% +20.0%")
 	// Last week's returns are still arriving, so the page and the file give their lift, and neither side's change.
 	p.waitForText("#lift [data-id=net]", "4,139.52 – 6,366.80 – +20.7%")
 	requireSubstrings(p.t, content, "\nNet sales,4139.52,,6366.80,,20.75,")

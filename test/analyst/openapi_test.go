@@ -209,6 +209,9 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 		server.callEndpoint(target, analyst, "", 200)
 	}
 	server.callEndpoint("GET /v1/stores", analyst, "", 200)
+	server.callEndpoint("POST /v1/explain", analyst, `{"from":"2027-01-08","to":"2027-01-08","compare_days":7}`, 200)
+	server.callEndpoint("POST /v1/explain", analyst, `{"from":"2027-01-02","to":"2027-01-02","compare_days":7}`, 200)
+	server.callEndpoint("POST /v1/explain", analyst, `{"range":"today","compare_days":7,"limit":1001}`, 400)
 	for _, target := range []string{"POST /v1/estimates/stock-outs", "POST /v1/estimates/hourly-sales"} {
 		server.callEndpoint(target, analyst, `{"from":"2027-01-07","to":"2027-01-07","filter":{"category":["milk"]}}`, 200)
 		server.callEndpoint(target, analyst, `{"range":"last_8_days","filter":{"category":["milk"]}}`, 400)
@@ -238,7 +241,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	server.callEndpoint("POST /v1/admin/backup/completed", operator, "", 204)
 
 	metrics, _ := server.callEndpoint("GET /metrics", "", "", 200)
-	requireSubstrings(t, metrics, `storesum_http_queries_total{outcome="invalid"} 9`)
+	requireSubstrings(t, metrics, `storesum_http_queries_total{outcome="invalid"} 10`)
 	checkAlertMetrics(t, metrics, cluster.Gateways[0].HTTPAddress)
 
 	for path, item := range server.document.Paths.Map() {

@@ -68,6 +68,10 @@ func listScopedRequests() map[string][]scopedRequest {
 			{"?from=2027-01-08&compare_days=7&control=pilot", "", 403, outside},
 			{"?from=2027-01-08&compare_days=7&control=list:0123456789abcdef", "", 400, outside},
 		},
+		"POST /v1/explain": {
+			{"", `{` + lastDayDates + `,"compare_days":7}`, 200, `"price_cents":4480,`},
+			{"", `{` + lastDayDates + `,"compare_days":7,"filter":{"store":["N1"]}}`, 403, outside},
+		},
 		"POST /v1/estimates/stock-outs":   {{"", milk, 200, `"store_count":1`}, {"", otherStore, 403, outside}},
 		"POST /v1/estimates/hourly-sales": {{"", milk, 200, "6000"}, {"", otherStore, 403, outside}},
 		"GET /v1/store-lists":             {{"?id=list:0123456789abcdef", "", 200, `"lists":[]`}},

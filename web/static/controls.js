@@ -89,13 +89,14 @@ export const Alert = ({ children }) => html`<div class="alert" role="alert">${ch
 
 /**
  * The reason why a resource is not current, with the time of what is still shown.
- * @param {{ resource: ReturnType<typeof import('./api.js').useResource>, showsDetail?: boolean }} props
+ * @param {{ resource: ReturnType<typeof import('./api.js').useResource>, showsDetail?: boolean, id?: string }} props
  */
-export function ResourceAlert({ resource: { error, detail, isRefused, loadedAt, reload }, showsDetail }) {
+export function ResourceAlert({ resource, showsDetail, id = 'connection' }) {
+  const { error, detail, isRefused, loadedAt, reload } = resource;
   if (!error) return null;
   const time = loadedAt?.toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'medium' });
   const retryButton = html`<button onClick=${reload}>Retry</button>`;
-  return html`<div id="connection" class="alert" role="alert">
+  return html`<div id=${id} class="alert" role="alert">
     <span>${time && html`<strong>Not updated since ${time}. </strong>`}${error}</span>
     ${detail && (showsDetail ? html`<span>${detail}</span>` : html`<${ServerText}>${detail}<//>`)}
     ${isRefused && location.search ? html`<${ResetLink} />` : retryButton}

@@ -16,6 +16,7 @@ import {
 import { ClosedDays } from './closed.js';
 import { Alert, ResetLink, ResourceAlert, ServerText, StickyBar } from './controls.js';
 import { hasProblem, isExpected, UNAVAILABLE_CAUSE } from './coverage.js';
+import { ExplainPanel } from './explain.js';
 import { PAGE_URL, preferAggregators, rotateAggregators, setAggregators } from './failover.js';
 import { stepRange } from './grains.js';
 import { HeatMapPanel } from './heatmap.js';
@@ -25,7 +26,7 @@ import { isKeyboardCaptured } from './input.js';
 import { Leaderboard } from './leaderboard.js';
 import { LiftPanel } from './lift.js';
 import { addListsAsGroups, ListMenu, LostListsAlert, useStoreLists } from './lists.js';
-import { MEASURES, setCurrencyDecimals } from './measures.js';
+import { MEASURES, setCurrency } from './measures.js';
 import { unpackBatch } from './packed.js';
 import { buildQueries, encodeBatch, getPanelScope } from './queries.js';
 import { SeriesPanel } from './series.js';
@@ -138,6 +139,7 @@ function Panels(props) {
     <${Totals} ...${props} />
     ${mayLackChosenSales(results, scope) && html`<${WholeWeeksOffer} ...${props} subject="These sales" />`}
     <${ClosedDays} ...${props} />
+    <${ExplainPanel} ...${props} />
     ${results.control && html`<${LiftPanel} ...${props} />`}
     <${SeriesPanel} ...${props} scope=${panelScope} />
     <${StockOutPanel} ...${props} />
@@ -240,7 +242,7 @@ export function Dashboard() {
     // earlier sign-in are tried only after the page's own, since one of them may have left the chain.
     if (resource.data) setAggregators(resource.data.aggregators);
     else preferAggregators([PAGE_URL]);
-    setCurrencyDecimals(resource.data?.currency_decimals);
+    setCurrency(resource.data ?? {});
     return resource.data && indexCatalog(addListsAsGroups(resource.data, listState.lists));
   }, [resource.data, listState.lists.map(({ id }) => id).join()]);
   if (!catalog || listState.isNeeded) {

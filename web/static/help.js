@@ -44,8 +44,9 @@ const buildGlossary = (minShoppers) => ({
     counts on the day of the refund, as at the till, but has no category or hour.`,
   ],
   ratios: [
-    'Footfall, average basket and return rate',
-    `Footfall counts baskets. Average basket is sales divided by footfall, and return rate is returns divided by sales.
+    'Footfall and the ratios',
+    `Footfall counts baskets. Average basket is sales divided by footfall, unit price is sales divided by units, and
+    return rate is returns divided by sales.
     A department has no footfall, because one basket can hold several of its categories.`,
   ],
   unavailable: ['Unavailable', `Every figure leaves the store out. ${UNAVAILABLE_CAUSE}`],
@@ -76,6 +77,12 @@ const buildGlossary = (minShoppers) => ({
     'Probably out of stock',
     `The category has had fewer than ${minShoppers} shoppers in each hour since the time shown, far below the same hours
     of the 7 days before. The end of a promotion can look the same.`,
+  ],
+  explain: [
+    'Why sales changed',
+    `A category's sales are all baskets, times the share that hold the category (penetration), times its units in such a
+    basket, times its price per unit. Each factor gets the part of the change that it caused, summed over the
+    categories. Price also follows discounts, and the mix of items within a category.`,
   ],
   lift: ['Lift', 'How much more the test stores grew than the control stores, like for like.'],
 });

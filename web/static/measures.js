@@ -22,6 +22,8 @@ export const MEASURES = {
     isNeutral: true,
     hasReturns: true,
   },
+  units: { label: 'Units', column: 'units', unit: 'count' },
+  price: { label: 'Unit price', column: 'unit_price_cents', unit: 'money', isRatio: true, isNeutral: true },
 };
 
 /**
@@ -122,9 +124,23 @@ const UNITS = {
   rate: { divisor: BASIS_POINTS, formatLong: formatRate, formatShort: formatRate },
 };
 
-/** @param {number} digitCount The digits of the chain's minor unit. */
-export function setCurrencyDecimals(digitCount = 2) {
+/** A headline amount of at least this many major units omits the minor ones. */
+const MIN_ROUNDED_AMOUNT = 100_000;
+const currencyFormats = { formatLong: createFormat(2), formatRounded: formatInteger };
+
+/** @param {{ currency?: string, currency_decimals?: number }} catalog */
+export function setCurrency({ currency, currency_decimals: digitCount = 2 }) {
   UNITS.money = { divisor: 10 ** digitCount, formatLong: createFormat(digitCount), formatShort };
+  /** @type {Intl.NumberFormatOptions} */
+  const options = currency ? { style: 'currency', currency, currencyDisplay: 'narrowSymbol' } : {};
+  currencyFormats.formatLong = createFormat(digitCount, options);
+  currencyFormats.formatRounded = createFormat(0, options);
+}
+
+/** @param {number} cents Formats a headline amount, with the chain's currency if the catalog states one. */
+export function formatMoney(cents) {
+  const amount = cents / UNITS.money.divisor;
+  return (Math.abs(amount) < MIN_ROUNDED_AMOUNT ? currencyFormats.formatLong : currencyFormats.formatRounded)(amount);
 }
 
 /** @type {(value: number, measure: Measure) => string} */

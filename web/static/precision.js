@@ -6,7 +6,11 @@ import { BASIS_POINTS } from './measures.js';
 const CHANGE_COLUMN = /^(.+?)(_total)?_change_bp(_2)?$/;
 const SHARE_SUFFIX = '_share_bp';
 /** @type {Record<string, string[]>} The dividend and the divisor of each ratio. */
-const RATIOS = { average_basket_cents: ['sales_cents', 'footfall'], return_rate_bp: ['refund_cents', 'sales_cents'] };
+const RATIOS = {
+  average_basket_cents: ['sales_cents', 'footfall'],
+  return_rate_bp: ['refund_cents', 'sales_cents'],
+  unit_price_cents: ['sales_cents', 'units'],
+};
 
 /**
  * Returns the columns of the current and the previous side of a relative change, or no side for another column.

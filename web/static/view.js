@@ -74,6 +74,7 @@ export const CHOICES = {
   product_rank: ['value', 'gain', 'loss'],
   heat_order: ['value', 'coverage'],
   coverage: ['closed', 'open'],
+  explain: ['closed', 'open'],
   live: ['on', 'off'],
 };
 const DATES = ['from', 'to', 'heat_day'];

@@ -81,6 +81,24 @@ paths:
         "403": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
+  /v1/explain:
+    post:
+      operationId: explainChange
+      summary: Split a change of sales by its factors, regions, stores and categories
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/ExplainRequest"}}
+      responses:
+        "200":
+          description: See docs/reference/explain.md.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Explanation"}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /v1/export:
     parameters:
       - {name: format, in: query, schema: {type: string, enum: [csv, xlsx, parquet], default: csv}}
@@ -557,7 +575,7 @@ components:
           items:
             type: string
             enum: [sales_cents, units, refund_cents, refund_units, footfall, net_cents, average_basket_cents,
-                   return_rate_bp, folded_sales_cents, own_cell_count, own_cell_rate_bp]
+                   unit_price_cents, return_rate_bp, folded_sales_cents, own_cell_count, own_cell_rate_bp]
         columns:
           type: array
           description: Exactly the measure columns to return, in place of measures.
@@ -638,6 +656,68 @@ components:
               hour: {type: string, description: "Store-local, such as 2027-01-07T14."}
               sales_cents: {type: integer, description: The figure of a query.}
               estimated_sales_cents: {type: integer}
+    ExplainRequest:
+      type: object
+      additionalProperties: false
+      required: [compare_days]
+      properties:
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        range: {type: string, description: As in a query.}
+        filter: {$ref: "#/components/schemas/Filter"}
+        compare_days: {type: integer}
+        limit: {type: integer, default: 10, description: "The rows of each ranking, at most 1,000."}
+    Explanation:
+      type: object
+      required: [status, coverage, chain_revision, versions, from, to, is_exact, uncompared, sales_cents, current_cents,
+                 previous_cents, change, parts, regions, stores, categories]
+      properties:
+        status: {type: string, enum: [complete, partial]}
+        coverage: {$ref: "#/components/schemas/EstimateCoverage"}
+        chain_revision: {type: integer}
+        versions: {type: object, additionalProperties: {type: integer}}
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        is_exact: {type: boolean}
+        uncompared: {type: array, items: {type: string}}
+        sales_cents: {type: integer}
+        current_cents: {type: integer, nullable: true}
+        previous_cents: {type: integer, nullable: true}
+        change: {nullable: true, allOf: [{$ref: "#/components/schemas/SalesChange"}]}
+        parts: {$ref: "#/components/schemas/ChangeParts"}
+        regions: {$ref: "#/components/schemas/Ranking"}
+        stores: {$ref: "#/components/schemas/Ranking"}
+        categories: {$ref: "#/components/schemas/Ranking"}
+    SalesChange:
+      type: object
+      required: [cents, low_cents, high_cents]
+      properties:
+        cents: {type: integer}
+        low_cents: {type: integer, nullable: true}
+        high_cents: {type: integer, nullable: true}
+    ChangeParts:
+      type: object
+      required: [baskets_cents, penetration_cents, units_cents, price_cents, unsplit_cents]
+      additionalProperties: {type: integer}
+    Ranking:
+      type: object
+      required: [rows, other_count, other_cents, unattributed_cents]
+      properties:
+        rows:
+          type: array
+          items:
+            type: object
+            required: [id, current_cents, previous_cents, change, is_bound]
+            properties:
+              id: {type: string}
+              current_cents: {type: integer, nullable: true}
+              previous_cents: {type: integer, nullable: true}
+              change: {$ref: "#/components/schemas/SalesChange"}
+              is_bound: {type: boolean}
+              parts: {$ref: "#/components/schemas/ChangeParts"}
+        other_count: {type: integer}
+        other_cents: {type: integer}
+        unattributed_cents: {type: integer}
     Measures:
       type: object
       description: >-
@@ -865,6 +945,7 @@ components:
           items: {type: string}
           description: The ids of the stores that a limited token may see besides those of token_regions.
         token_is_operator: {type: boolean, description: Present only with the operator token.}
+        currency: {type: string, description: "The ISO 4217 code, if the chain file states one."}
         currency_decimals: {type: integer, description: The digits of the minor unit.}
         latest_day:
           type: string

@@ -15,8 +15,8 @@ import (
 // ExecuteFunc answers a batch for the caller.
 type ExecuteFunc func([]model.Query) (*query.Batch, error)
 
-// readBatch fails if any of queries does.
-func (execute ExecuteFunc) readBatch(queries ...model.Query) (*query.Batch, error) {
+// ReadBatch fails if any of queries does.
+func (execute ExecuteFunc) ReadBatch(queries ...model.Query) (*query.Batch, error) {
 	batch, err := execute(queries)
 	if err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ func resolveDays(execute ExecuteFunc, request *model.EstimateRequest, maxDayCoun
 	if request.Filter.HourOfDay != nil {
 		return days, refusal.New(refusal.Invalid, "an estimate needs whole days; remove filter.hour_of_day")
 	}
-	batch, err := execute.readBatch(model.Query{
+	batch, err := execute.ReadBatch(model.Query{
 		From: request.From, To: request.To, Range: request.Range, Filter: removeProducts(request.Filter),
 		Columns: []string{model.MeasureSalesCents}, AllowPartial: true,
 	})
@@ -63,8 +63,8 @@ func resolveDays(execute ExecuteFunc, request *model.EstimateRequest, maxDayCoun
 	return days, nil
 }
 
-// describeBasis returns the coverage and the versions of every query of batch.
-func describeBasis(batch *query.Batch) model.EstimateBasis {
+// DescribeBasis returns the coverage and the versions of every query of batch.
+func DescribeBasis(batch *query.Batch) model.EstimateBasis {
 	var gapped model.StoreSet
 	for _, gap := range batch.Gaps {
 		for _, code := range gap.Stores {

@@ -34,11 +34,11 @@ func EstimateHourlySales(execute ExecuteFunc, request *model.EstimateRequest) (*
 		queries = append(queries,
 			buildQuery(oneDay, request.Filter, store, hour), buildQuery(oneDay, allProducts, store, hour))
 	}
-	batch, err := execute.readBatch(queries...)
+	batch, err := execute.ReadBatch(queries...)
 	if err != nil {
 		return nil, err
 	}
-	reply := &model.HourlyEstimates{EstimateBasis: describeBasis(batch), Hours: []model.HourlyEstimate{}}
+	reply := &model.HourlyEstimates{EstimateBasis: DescribeBasis(batch), Hours: []model.HourlyEstimate{}}
 	storeCount, daily, withheldDays := batch.Results[0].RowCount, batch.Results[1], batch.ListWithheldDays()
 	for results := range slices.Chunk(batch.Results[2:], 2) {
 		hourly, totals := results[0], results[1]

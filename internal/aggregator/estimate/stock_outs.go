@@ -40,7 +40,7 @@ func ListStockOuts(execute ExecuteFunc, request *model.EstimateRequest, minShopp
 	// A query cannot select the categories of another, so a batch counts only if it ranks the ones that it has read.
 	var categories []string
 	for range maxBatchCount {
-		batch, err := execute.readBatch(buildStockOutQueries(day, request.Filter, categories)...)
+		batch, err := execute.ReadBatch(buildStockOutQueries(day, request.Filter, categories)...)
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +49,7 @@ func ListStockOuts(execute ExecuteFunc, request *model.EstimateRequest, minShopp
 			continue
 		}
 		reply := &model.StockOuts{
-			EstimateBasis: describeBasis(batch), Day: day.First.String(), StockOuts: []model.StockOut{},
+			EstimateBasis: DescribeBasis(batch), Day: day.First.String(), StockOuts: []model.StockOut{},
 			CheckedStoreCount: batch.Results[indexCheckedStores].RowCount, StoreCount: batch.Results[indexAllStores].RowCount,
 		}
 		if len(categories) > 0 {

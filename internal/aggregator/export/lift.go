@@ -18,7 +18,8 @@ const basisPoints = 10_000
 
 // liftMeasures are the rows of a lift's table, which are those of the dashboard's.
 var liftMeasures = []string{
-	"sales_cents", "refund_cents", "net_cents", "footfall", "average_basket_cents", "return_rate_bp",
+	"sales_cents", "refund_cents", "net_cents", "footfall", "average_basket_cents", "return_rate_bp", "units",
+	"unit_price_cents",
 }
 
 var sideNames = [2]string{"Test", "Control"}

@@ -284,7 +284,7 @@ var (
 		"sales_cents", "units", "refund_cents", "refund_units", "footfall", "folded_sales_cents", "own_cell_count",
 		"net_cents",
 	}
-	ratioMeasures = []string{"average_basket_cents", "return_rate_bp", "own_cell_rate_bp"}
+	ratioMeasures = []string{"average_basket_cents", "return_rate_bp", "own_cell_rate_bp", "unit_price_cents"}
 )
 
 // listColumnNames returns, ascending, every column that docs/reference/queries.md defines for the comparisons of query.

@@ -45,7 +45,7 @@ func (r *reference) parseColumns(columns []model.MeasureColumn) {
 	footfall := r.getFootfallSource(make([]string, len(r.query.GroupBy)))
 	inputs := map[string]string{
 		"net_cents": "refund_cents", "return_rate_bp": "refund_cents", "footfall": footfall, "average_basket_cents": footfall,
-		"own_cell_rate_bp": "own_cell_count",
+		"own_cell_rate_bp": "own_cell_count", "unit_price_cents": "units",
 	}
 	if r.query.Columns == nil && !slices.Contains(r.query.Measures, "own_cell_count") &&
 		!r.isGrouped("category") && len(r.query.Filter.Category) != 1 {
@@ -147,6 +147,8 @@ func (r *reference) evaluateSide(row *referenceRow, side, measure string) estima
 		return net
 	case "average_basket_cents":
 		return evaluate("sales_cents").divide(evaluate("footfall"), 1e4)
+	case "unit_price_cents":
+		return evaluate("sales_cents").divide(evaluate("units"), 1e4)
 	case "return_rate_bp":
 		return evaluate("refund_cents").divide(evaluate("sales_cents"), 1e8)
 	}
@@ -209,7 +211,7 @@ func (r *reference) evaluateColumn(row *referenceRow, name string) int64 {
 	if (isFoldedChange || isFoldedShare) && !describesFolding(c.measure) {
 		result[0] = math.NaN()
 	}
-	isRatio := c.measure == "average_basket_cents" || strings.HasSuffix(c.measure, "_rate_bp")
+	isRatio := slices.Contains(ratioMeasures, c.measure)
 	if isRatio && !strings.HasSuffix(c.statistic, "_bp") {
 		result[c.bound] = math.Round(result[c.bound] / 1e4) // So far, a ratio has had four more digits.
 	}

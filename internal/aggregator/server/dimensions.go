@@ -24,6 +24,7 @@ const (
 type dimensionsReply struct {
 	ChainRevision        uint64                   `json:"chain_revision"`
 	MinShoppers          int                      `json:"min_shoppers"`
+	Currency             string                   `json:"currency,omitempty"`
 	CurrencyDecimals     int                      `json:"currency_decimals"`
 	CorrectionWindowDays int                      `json:"correction_window_days"`
 	LatestDay            *cell.Day                `json:"latest_day"`
@@ -122,6 +123,7 @@ func buildDimensionsReply(
 	reply := dimensionsReply{
 		ChainRevision:        catalog.Revision,
 		MinShoppers:          catalog.Privacy.MinShoppers,
+		Currency:             catalog.Currency,
 		CurrencyDecimals:     catalog.GetCurrencyDecimals(),
 		CorrectionWindowDays: catalog.CorrectionWindowDays,
 		LatestDay:            latestDay,

@@ -29,14 +29,7 @@ func (h *handler) answerEstimate(
 	if err := e.decodeBody(&request); err != nil {
 		return "", err
 	}
-	e.request.Header.Del("If-None-Match") // The reply has no tag, and needs the results of each batch.
-	reply, err := compute(func(queries []model.Query) (*query.Batch, error) {
-		batch, err := h.executeBatch(e, queries)
-		if err != nil {
-			return nil, err
-		}
-		return batch, e.reservation.ReserveAllocation(estimate.EstimateWorkBytes(batch))
-	}, &request)
+	reply, err := compute(h.buildExecuteFunc(e), &request)
 	e.getCaller().record.Queries = []model.Query{
 		{From: request.From, To: request.To, Range: request.Range, Filter: request.Filter},
 	}
@@ -44,4 +37,16 @@ func (h *handler) answerEstimate(
 		return "", err
 	}
 	return outcomeEstimate, e.writeReply(buildJSONReply(reply))
+}
+
+// buildExecuteFunc runs batches under the caller's token, for a reply that is derived from their results.
+func (h *handler) buildExecuteFunc(e *exchange) estimate.ExecuteFunc {
+	e.request.Header.Del("If-None-Match") // The reply has no tag, and needs the results of each batch.
+	return func(queries []model.Query) (*query.Batch, error) {
+		batch, err := h.executeBatch(e, queries)
+		if err != nil {
+			return nil, err
+		}
+		return batch, e.reservation.ReserveAllocation(estimate.EstimateWorkBytes(batch))
+	}
 }

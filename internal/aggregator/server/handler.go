@@ -125,6 +125,7 @@ func (h *handler) listRoutes() []route {
 		{basicAuthPattern, permitAnalyst, h.admitQueries(h.answerExport)},
 		{"POST /v1/estimates/stock-outs", permitAnalyst, h.admitQueries(h.answerStockOuts)},
 		{"POST /v1/estimates/hourly-sales", permitAnalyst, h.admitQueries(h.answerHourlyEstimates)},
+		{"POST /v1/explain", permitAnalyst, h.admitQueries(h.answerExplanation)},
 		{"GET /v1/changes", permitAnalyst, h.admitRequests(h.serveChanges)},
 		{"POST /v1/changes", permitAnalyst, h.admitRequests(h.serveChanges)},
 		{"GET /v1/status", permitWholeChainAnalyst, h.serveStatus},
