@@ -47,7 +47,7 @@ func (r *batchRun) pinCuts(ctx context.Context) (err error) {
 	if r.clock != nil && *r.clock != r.getChainTime().GetLatest() {
 		return errClockMoved
 	}
-	r.view = r.cuts.Status.NewView(r.cuts.Unavailable)
+	r.view = r.cuts.Status.NewView(r.cuts.IDs, r.cuts.Unavailable)
 	if hasUnconfirmedSelection(jobs, r.cuts.Unavailable) && len(r.revision.Catalog.Stores) > 0 {
 		return r.confirmRevision(ctx)
 	}

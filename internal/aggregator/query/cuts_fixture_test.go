@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
 )
 
 // testCuts stands for package cut. It seals each changed shard when a request asks for its cuts, or at sealCuts.
@@ -19,8 +20,10 @@ type testCuts struct {
 	// mutex stands for that of every node, and keeps storage from publishing during a KeepCut.
 	mutex    sync.Mutex
 	sequence uint64
-	sealed   map[chain.ShardCode]sealedCut
-	readers  map[readerShard]*readerCuts
+	// keepsUnavailableStates leaves an unavailable store's state in the cuts, as a restore does.
+	keepsUnavailableStates bool
+	sealed                 map[chain.ShardCode]sealedCut
+	readers                map[readerShard]*readerCuts
 }
 
 // sealedCut is the last cut of a shard, and what it was computed from.
@@ -142,15 +145,19 @@ func (c *testCluster) sealShard(shard chain.ShardCode, replicas []*testNode) *cu
 	isChanged := last.Cut == nil || last.conflicts != next.conflicts || len(last.Stores) == 0
 	for index, code := range next.cells.GetStoreCodes() {
 		state := cut.StoreState{Store: code, IsUnavailable: true}
-		if !next.cells.IsDamaged(index) && !slices.Contains(next.unavailable, code) {
-			state = cut.StoreState{Store: code, Summary: next.cells.GetSummary(index)}
+		switch summary := next.cells.GetSummary(index); {
+		case next.cells.IsDamaged(index):
+		case !slices.Contains(next.unavailable, code):
+			state = cut.StoreState{Store: code, Summary: summary}
+		case c.cuts.keepsUnavailableStates:
+			state = cut.StoreState{Store: code, Summary: summary, RestoreEpoch: summary.GetEpoch() + crdt.RestoredEpochs}
 		}
 		if days, hasConflict := (*next.conflicts)[code]; hasConflict && !state.IsUnavailable {
 			state.Conflict = &days
 		}
 		next.Stores = append(next.Stores, state)
 		isChanged = isChanged || last.GetStore(code).Summary != state.Summary ||
-			last.GetStore(code).IsUnavailable != state.IsUnavailable
+			last.GetStore(code).IsUnavailable != state.IsUnavailable || last.GetStore(code).RestoreEpoch != state.RestoreEpoch
 	}
 	if !isChanged {
 		next.Cut = last.Cut

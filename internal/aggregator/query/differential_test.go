@@ -68,14 +68,12 @@ func listRandomAnswers(t *testing.T, seed uint64) (answers []string) {
 	g := newGeneratorWithStores(t, seed, [...]int{150, 24, 70}[seed%3], adjustForDoubts, 1, 3, 6)
 	g.last = min(g.last, g.first+40)
 	g.isHealthy = seed%4 != 0
+	g.cuts.keepsUnavailableStates = true // They count toward the chain's time.
 	g.publishHistory()
 	for round := range 6 {
 		g.publishDoubts()
 		if round%2 == 1 {
 			g.prepareGroups(len(g.nodes) - 1)
-		}
-		for node := range g.nodes { // The chain's time depends on the last statuses that a node has of the other shards.
-			g.execute(node, &model.Query{From: g.last.String(), To: g.last.String(), AllowPartial: true})
 		}
 		for range 12 {
 			queries := g.drawBatch()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -40,9 +41,18 @@ func (t *Tracker) NewChainStatus(states []*ShardState) *ChainStatus {
 // GetTime is NewChainTime for the statuses.
 func (c *ChainStatus) GetTime(now time.Time) ChainTime { return c.medians.computeChainTime(now) }
 
-// NewView is Tracker.NewView for the statuses.
-func (c *ChainStatus) NewView(unavailable model.StoreSet) *View {
-	v := c.Tracker.NewView(c.Statuses, unavailable)
+// NewView is Tracker.NewView for the statuses of the shards that have a cut in confirmed.
+func (c *ChainStatus) NewView(confirmed []cut.ID, unavailable model.StoreSet) *View {
+	statuses := c.Statuses
+	if slices.Contains(confirmed, cut.ID{}) {
+		statuses = make([]*Status, len(confirmed))
+		for shard, id := range confirmed {
+			if id != (cut.ID{}) {
+				statuses[shard] = c.Statuses[shard]
+			}
+		}
+	}
+	v := c.Tracker.NewView(statuses, unavailable)
 	v.index = c.index
 	return v
 }
