@@ -561,7 +561,7 @@ type AggregatorMessage_Grant struct {
 }
 
 type AggregatorMessage_Ack struct {
-	// A majority has fsynced this version.
+	// A majority has fsynced this version. Unless it has base_versions, no later answer has an older one.
 	Ack uint64 `protobuf:"varint,4,opt,name=ack,proto3,oneof"`
 }
 

@@ -6,8 +6,7 @@ import (
 	"github.com/storesum/storesum/internal/crdt"
 )
 
-// These methods implement cut.Replica. Under cuts, Disk.Publish only calls done, so "visible" in this package means
-// that a sealer can take the state.
+// These methods implement cut.Replica.
 
 // GetShardState describes a shard of which this node is a replica.
 func (n *Node) GetShardState(code chain.ShardCode) cut.ShardState {

@@ -20,11 +20,12 @@
 //     ahead, and fetches the state (startFetch).
 //  4. A replica announces the head once a quorum holds it, and normally once all do (announceHead).
 //  5. When a quorum has announced the head, each replica makes it visible (commitHeads, publishCommitted), and the
-//     first one acks it (advancePush).
+//     first one acks it (advancePush). Here, "visible" means that a cut can take the state, and package cut holds the
+//     ack until one has.
 //
-// # One read
+// # One read barrier
 //
-//  1. A query calls StartBarrier, and the node probes its peers.
+//  1. A sealer, a backup or a move calls StartBarrier, and the node probes its peers.
 //  2. Each reply brings that peer's entries up to date. An announced head that is not yet visible here is a
 //     requirement (setEntry).
 //  3. The barrier ends when the requirements of some quorum are met (finishBarrier). A quorum had announced each
