@@ -28,10 +28,16 @@ func (n *Node) AwaitPublishedStates(
 	errs := make(chan error, 1)
 	n.queueUpdate(func() {
 		n.core.StartBarrier(placementNumber, shards, func(unavailable []chain.StoreCode, err error) {
-			result.Unavailable, result.Conflicts = unavailable, *n.core.GetConflicts()
-			result.Restored = *n.core.GetRestoredStores()
 			for index := 0; index < len(shards) && err == nil; index++ {
 				committed[shards[index]] = n.core.ListStoreStates(shards[index])
+				for _, state := range committed[shards[index]] {
+					if state.IsUnavailable { // Damage can follow the barrier of its shard.
+						unavailable = append(unavailable, state.Store)
+					}
+				}
+			}
+			*result = replica.BarrierResult{
+				Unavailable: unavailable, Conflicts: *n.core.GetConflicts(), Restored: *n.core.GetRestoredStores(),
 			}
 			errs <- err
 		})
@@ -46,7 +52,7 @@ func (n *Node) AwaitPublishedStates(
 	case <-n.stopped:
 		return nil, errStopped
 	}
-	slices.Sort(result.Unavailable)
+	result.Unavailable = slices.Compact(slices.Sorted(slices.Values(result.Unavailable)))
 	for deadline := time.Now().Add(publicationTimeout); ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		if behind := n.listUnpublished(committed, result.Unavailable); len(behind) == 0 || time.Now().After(deadline) {
 			result.Unavailable = append(result.Unavailable, behind...)

@@ -18,7 +18,8 @@ import (
 var codecPlacement = chain.Placement{Shards: []chain.Shard{{Replicas: []string{"replica"}}, {}}}
 
 func drawCut(t *rapid.T, shard chain.ShardCode, sequence uint64) *Cut {
-	c := &Cut{Stamp: Stamp{ID{1, sequence}, []ID{{2, sequence}}}, Shard: shard, IsComplete: rapid.Bool().Draw(t, "complete")}
+	c := &Cut{Stamp: Stamp{ID{1, sequence}, []ID{{2, sequence}}}, Shard: shard}
+	c.IsComplete = rapid.Bool().Draw(t, "complete")
 	for code := range chain.StoreCode(4) {
 		state := StoreState{Store: code}
 		switch kind := rapid.Uint64Range(0, 7).Draw(t, "kind"); kind {
@@ -125,7 +126,8 @@ func TestStatusSizeDependsOnTheChangesAndNotOnTheStores(t *testing.T) {
 		confirmed, offer *Cut
 		maxBytes         int
 	}{{base, nil, 30_000}, {base, offer, 100}, {offer, nil, 80}, {offer, nil, 20}} {
-		shards := map[chain.ShardCode]ShardStatus{0: {Floor: &step.confirmed.Stamp, Confirmed: step.confirmed, Offer: step.offer}}
+		status := ShardStatus{Floor: &step.confirmed.Stamp, Confirmed: step.confirmed, Offer: step.offer}
+		shards := map[chain.ShardCode]ShardStatus{0: status}
 		message := &Message{Status: &Status{ID: ID{5, uint64(index)}, Shards: shards}}
 		if size := proto.Size(encoder.EncodeMessage(message, codecPlacement, "replica")); size > step.maxBytes {
 			t.Errorf("status %d has %d bytes, expected at most %d", index, size, step.maxBytes)

@@ -87,7 +87,7 @@ func (s *store) selectAnnouncers(summary *wire.Summary) quorum.Set {
 }
 
 // announceHead announces the newest local state that needs no further wait. An announcement is a vote: it says that the
-// state is durable on a quorum, and obliges every barrier that hears of it to wait until the state is visible.
+// state is durable on a quorum, and obliges every barrier that hears of it to wait until the state is committed.
 //
 // Invariant W1: apart from recoverStore, a replica announces only a head that it and a quorum have fsynced. So the loss
 // of a minority of disks leaves a copy of each state that a barrier waits for.
@@ -164,13 +164,13 @@ func (w writtenHead) markSlowPeers(now time.Duration) {
 	}
 }
 
-// commitHeads selects the newest local state that may become visible. Older ones are dropped, since a state includes
-// its predecessors.
+// commitHeads commits the newest local state that it may, which a cut can then take. Older ones are dropped, since a
+// state includes its predecessors.
 //
-// Invariant W2: a state is visible only after a quorum that includes this replica has announced it. That it is fsynced
-// on a quorum is not enough: a later barrier elsewhere waits only for announcements, and could answer from an older
-// state. Without itself, a replica could count a vote that its owner has lost and then failed to recover from this
-// replica.
+// Invariant W2: a state is committed only after a quorum that includes this replica has announced it. That it is
+// fsynced on a quorum is not enough: a later barrier elsewhere waits only for announcements, and could answer from an
+// older state. Without itself, a replica could count a vote that its owner has lost and then failed to recover from
+// this replica.
 func (n *Node) commitHeads(s *store) {
 	for index, summary := range slices.Backward(s.uncommitted) {
 		head := crdt.GetHead(summary)
@@ -181,37 +181,11 @@ func (n *Node) commitHeads(s *store) {
 		s.uncommitted = slices.Delete(s.uncommitted, 0, index+1)
 		if summary != s.committed && !head.Less(crdt.GetHead(s.committed)) { // adoptFinalMark repeats a head.
 			s.committed = summary
-			n.unpublished = append(n.unpublished, s)
-		}
-		return
-	}
-}
-
-// publishCommitted hands every committed state to Disk.Publish. One call is in progress at a time, so states become
-// visible in order, and those that commit in the meantime share the next call.
-//
-// store.visible advances only after queries can see the state, because barriers end on it.
-func (n *Node) publishCommitted() {
-	if n.isPublishing || len(n.unpublished) == 0 {
-		return
-	}
-	// A store is listed once for each commit, and may have been dropped or reset since.
-	slices.SortFunc(n.unpublished, func(a, b *store) int { return int(a.code) - int(b.code) })
-	stores := slices.DeleteFunc(slices.Compact(n.unpublished), func(s *store) bool {
-		return s.shard == nil || s.committed == s.visible
-	})
-	heads := make([]crdt.StoreHead, len(stores))
-	for index, s := range stores {
-		heads[index] = crdt.StoreHead{Store: s.code, Head: crdt.GetHead(s.committed)}
-		s.publishing = s.committed
-	}
-	n.unpublished, n.isPublishing = nil, true
-	n.Disk.Publish(heads, func() {
-		n.isPublishing = false
-		for _, s := range stores {
-			s.visible = s.publishing // Nil if resetStore has run in the meantime.
 			n.trackRestore(s)
+			if n.state.conflicts[s.code] != nil {
+				n.listConflicts()
+			}
 		}
-		n.listConflicts()
-	})
+		return
+	}
 }

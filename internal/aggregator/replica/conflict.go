@@ -10,7 +10,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// Conflicts holds, by store, the dates for which a fenced gateway has sales that the store's visible state does not
+// Conflicts holds, by store, the dates for which a fenced gateway has sales that the store's committed state does not
 // yet list as a gap. It is immutable.
 //
 // Invariant F1: once a fenced gateway's report is confirmed, each later answer lists its dates, from here or from the
@@ -19,7 +19,7 @@ import (
 type Conflicts map[chain.StoreCode]cell.DayRange
 
 // GetConflicts returns a pointer that changes only with the content. An entry leaves after the state that adopts it
-// is visible, so a query reads the conflicts after its barrier and before its snapshots.
+// is committed.
 func (n *Node) GetConflicts() *Conflicts { return n.conflicts }
 
 func isDayRange(first, last int32) bool {
@@ -94,8 +94,8 @@ func (n *Node) getUnadoptedConflict(s *store, summary *wire.Summary) *wire.Confl
 	return conflict
 }
 
-// listConflicts brings the result of GetConflicts up to date. It compares with the visible summary and not the
-// committed one, so that at every moment a query finds the dates in one of the two places (F1).
+// listConflicts brings the result of GetConflicts up to date. It follows each commit, so that a cut finds the dates
+// in one of the two places (F1).
 func (n *Node) listConflicts() {
 	if len(n.state.conflicts)+len(*n.conflicts) == 0 {
 		return
@@ -103,7 +103,7 @@ func (n *Node) listConflicts() {
 	conflicts := Conflicts{}
 	for code := range n.state.conflicts {
 		s := n.stores[code]
-		if conflict := n.getUnadoptedConflict(s, s.visible); conflict != nil {
+		if conflict := n.getUnadoptedConflict(s, s.committed); conflict != nil {
 			conflicts[code] = crdt.ToDayRange(conflict)
 		}
 	}
@@ -112,15 +112,15 @@ func (n *Node) listConflicts() {
 	}
 }
 
-// isAdoptionPending reports whether s has fsynced an adoption that is not visible, and has an announced state that is
-// not visible either, as after a restart. A report recorded then would be merged with the adopted dates, and would
+// isAdoptionPending reports whether s has fsynced an adoption that is not committed, and has an announced state that is
+// not committed either, as after a restart. A report recorded then would be merged with the adopted dates, and would
 // reopen their gap.
 //
 // To wait is equivalent to a late arrival of the unconfirmed report, so F1 and F2 hold. The wait ends no later than the
-// publication of the adoption, so steady writes do not prolong it.
+// commit of the adoption, so steady writes do not prolong it.
 func (s *store) isAdoptionPending() bool {
-	return crdt.GetHead(s.visible).Less(s.local.announced) &&
-		!includesConflict(s.visible.GetAdoptedConflict(), s.summary.GetAdoptedConflict())
+	return crdt.GetHead(s.committed).Less(s.local.announced) &&
+		!includesConflict(s.committed.GetAdoptedConflict(), s.summary.GetAdoptedConflict())
 }
 
 // passReportBarrier reports whether a read barrier has ended since the arrival of r, and starts one if none has. A
@@ -170,12 +170,12 @@ func (n *Node) advanceFencedDays(s *store, r *request) {
 	}
 }
 
-// recordFencedDays adds days to the conflict of s. It keeps the dates that the visible summary has not adopted, because
-// the new number may start a generation, which replaces the old conflict (F2).
+// recordFencedDays adds days to the conflict of s. It keeps the dates that the committed summary has not adopted,
+// because the new number may start a generation, which replaces the old conflict (F2).
 func (n *Node) recordFencedDays(s *store, days *wire.DayRange) {
 	number := max(n.state.conflicts[s.code].GetNumber()+1, s.getMinConflictNumber())
 	conflict := &wire.Conflict{Number: number, First: days.First, Last: days.Last}
-	if unadopted := n.getUnadoptedConflict(s, s.visible); unadopted != nil {
+	if unadopted := n.getUnadoptedConflict(s, s.committed); unadopted != nil {
 		conflict = extendConflict(conflict, unadopted)
 	}
 	n.Logger.Warn("a fenced gateway is recording; stop one of the store's two gateways",

@@ -24,7 +24,7 @@ func newRestartedFixture(t *testing.T) *repairFixture {
 	f := newRepairFixture(t, 1)
 	f.reportFencedDays(4, 5)
 	f.receiveConflicts("b", 0, f)
-	f.commitAdoption(1)
+	f.commitAdoption()
 
 	config := f.node.Config
 	config.Disk, config.SavedState = &restartedDisk{f, f.node.stores[0].summary}, f.node.buildReportedState()
@@ -53,39 +53,19 @@ func TestReportBeforeTheFirstCommitListsNoAdoptedDays(t *testing.T) {
 	}
 }
 
-// deferredPublishDisk completes a publication only when finishPublish is called.
-type deferredPublishDisk struct {
-	Disk
-	finishPublish func()
-}
-
-func (d *deferredPublishDisk) Publish(_ []crdt.StoreHead, done func()) { d.finishPublish = done }
-
-func TestReportWaitsForThePublicationOfTheAdoptionButNotOfLaterVersions(t *testing.T) {
-	f := newRestartedFixture(t)
-	disk := &deferredPublishDisk{Disk: f.node.Disk}
-	f.node.Disk = disk
-	f.receiveConflicts("b", 1, f)
-	f.reportFencedDays(100, 100)
-	f.commitAdoption(2)
-	disk.finishPublish() // Of version 1. Version 2 stays unpublished.
-	f.advanceTime(maintenanceInterval)
-	f.requireListedDays(t, 100, 100)
-}
-
 func TestReportAtAReplicaThatMissedTheAdoptionListsNoAdoptedDays(t *testing.T) {
 	current, lagging := newRepairFixture(t, 1), newRepairFixture(t, 1)
 	current.reportFencedDays(4, 5)
 	current.receiveConflicts("b", 0, current)
 	lagging.receiveConflicts("c", 0, current)
-	current.commitAdoption(1)
+	current.commitAdoption()
 	lagging.sendFencedDays(100, 100)
 	lagging.receiveReply("b", []*wire.Entry{{Ready: true, Version: 1, AnnouncedVersion: 1}})
 	current.receiveConflicts("c", 0, lagging)
 	current.reportFencedDays(100, 100)
 	current.requireListedDays(t, 100, 100)
 
-	lagging.commitAdoption(1)
+	lagging.commitAdoption()
 	lagging.requireListedDays(t, 100, 100)
 }
 

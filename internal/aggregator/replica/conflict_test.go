@@ -26,9 +26,6 @@ func TestOnlyAReadyPeerConfirmsAFencedGatewaysReport(t *testing.T) {
 	}
 }
 
-func (*repairFixture) Publish(_ []crdt.StoreHead, done func()) { done() }
-
-// reportFencedDays sends a report, and lets peer b answer the probe of its barrier with no change.
 func (f *repairFixture) reportFencedDays(first, last int32) {
 	f.sendFencedDays(first, last)
 	f.receiveReply("b", nil)
@@ -49,8 +46,9 @@ func (f *repairFixture) receiveConflicts(peerID string, version uint64, source *
 	}}})
 }
 
-// commitAdoption makes visible a version that has adopted the node's conflict.
-func (f *repairFixture) commitAdoption(version uint64) {
+// commitAdoption commits a version that has adopted the node's conflict.
+func (f *repairFixture) commitAdoption() {
+	const version = 1
 	s := f.node.stores[0]
 	s.summary = &wire.Summary{Version: version, AdoptedConflict: f.node.state.conflicts[0]}
 	s.uncommitted = append(s.uncommitted, s.summary)
@@ -88,7 +86,7 @@ func TestLaggingReplicaConfirmsNoDaysThatAnAdoptionCanReplace(t *testing.T) {
 	isolated, lagging := newRepairFixture(t, 1), newRepairFixture(t, 1)
 	isolated.reportFencedDays(4, 5)
 	lagging.receiveConflicts("c", 0, isolated)
-	isolated.commitAdoption(1)
+	isolated.commitAdoption()
 	isolated.reportFencedDays(4, 5)
 
 	lagging.reportFencedDays(4, 6)
@@ -105,7 +103,7 @@ func TestAdoptedDaysAreNotListedAgainByALaggingReplica(t *testing.T) {
 	current.reportFencedDays(4, 5)
 	current.receiveConflicts("b", 0, current)
 	lagging.receiveConflicts("c", 0, current)
-	current.commitAdoption(1)
+	current.commitAdoption()
 	current.reportFencedDays(100, 101)
 	lagging.receiveConflicts("c", 1, current)
 	lagging.requireListedDays(t, 100, 101)

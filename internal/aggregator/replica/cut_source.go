@@ -17,7 +17,7 @@ func (n *Node) GetShardState(code chain.ShardCode) cut.ShardState {
 	}
 }
 
-// ListStoreStates returns the visible state of each store of such a shard, ascending.
+// ListStoreStates returns the committed state of each store of such a shard, ascending.
 func (n *Node) ListStoreStates(code chain.ShardCode) []cut.StoreState {
 	states := make([]cut.StoreState, len(n.shards[code].stores))
 	for index, s := range n.shards[code].stores {
@@ -26,8 +26,8 @@ func (n *Node) ListStoreStates(code chain.ShardCode) []cut.StoreState {
 		if state.IsUnavailable {
 			continue
 		}
-		state.Summary = s.visible
-		if crdt.IsRestored(s.visible.GetEpoch(), s.local.promise.Epoch) {
+		state.Summary = s.committed
+		if crdt.IsRestored(s.committed.GetEpoch(), s.local.promise.Epoch) {
 			state.RestoreEpoch = s.local.promise.Epoch
 		}
 		if days, isListed := (*n.conflicts)[s.code]; isListed {

@@ -19,17 +19,16 @@
 //  3. Each replica fsyncs the delta, and reports the new head (finishWrite). One that missed the forward sees a peer
 //     ahead, and fetches the state (startFetch).
 //  4. A replica announces the head once a quorum holds it, and normally once all do (announceHead).
-//  5. When a quorum has announced the head, each replica makes it visible (commitHeads, publishCommitted), and the
-//     first one acks it (advancePush). Here, "visible" means that a cut can take the state, and package cut holds the
-//     ack until one has.
+//  5. When a quorum has announced the head, each replica commits it (commitHeads), and the first one acks it
+//     (advancePush). Package cut holds that ack until a cut has the state.
 //
 // # One read barrier
 //
 //  1. A sealer, a backup or a move calls StartBarrier, and the node probes its peers.
-//  2. Each reply brings that peer's entries up to date. An announced head that is not yet visible here is a
+//  2. Each reply brings that peer's entries up to date. An announced head that is not yet committed here is a
 //     requirement (setEntry).
 //  3. The barrier ends when the requirements of some quorum are met (finishBarrier). A quorum had announced each
-//     earlier ack and answer, and quorums intersect, so the visible state now includes them.
+//     earlier ack and answer, and quorums intersect, so the committed state now includes them.
 //
 // # One recovery
 //
@@ -47,7 +46,7 @@
 //
 // Each invariant is stated beside the code that keeps it, and test/faults/simulation/testdata has scenarios for them.
 //
-//	W1 to W3   commit.go, push.go   what is announced, visible and acked
+//	W1 to W3   commit.go, push.go   what is announced, committed and acked
 //	B1         barrier.go           a read misses no earlier answer
 //	B2         peer.go              a read misses no catalog that a quorum has installed
 //	B3, R6     confirmation.go      a confirmed catalog has every acknowledged edit

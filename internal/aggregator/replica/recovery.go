@@ -34,7 +34,7 @@ func (n *Node) resetStore(s *store) {
 		s.startPromiseEpoch = promise.Epoch
 	}
 	s.uncommitted = append(s.uncommitted[:0], summary)
-	s.committed, s.publishing, s.visible = nil, nil, nil
+	s.committed = nil
 	n.recordChange(s)
 }
 

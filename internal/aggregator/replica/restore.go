@@ -10,9 +10,9 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// RestoredStores holds the promised epoch of each store whose visible state is from a backup or a minority (R7), until
-// its gateway has written again or the operator has accepted the loss. Earlier answers may have had a later version, so
-// no query may answer for these stores. It is immutable.
+// RestoredStores holds the promised epoch of each store whose committed state is from a backup or a minority (R7),
+// until its gateway has written again or the operator has accepted the loss. Earlier answers may have had a later
+// version, so no query may answer for these stores. It is immutable.
 //
 // The evidence is the promise that a restore writes. Every ready replica has it (R2), whatever disk it started on.
 type RestoredStores map[chain.StoreCode]uint64
@@ -54,7 +54,7 @@ type restoreTracker struct {
 	snapshot *RestoredStores
 }
 
-// GetRestoredStores is like GetConflicts: an entry leaves after the state that ends it is visible.
+// GetRestoredStores is like GetConflicts: an entry leaves after the state that ends it is committed.
 func (n *Node) GetRestoredStores() *RestoredStores {
 	if n.restored.snapshot == nil {
 		n.restored.snapshot = new(maps.Clone(n.restored.current))
@@ -62,13 +62,13 @@ func (n *Node) GetRestoredStores() *RestoredStores {
 	return n.restored.snapshot
 }
 
-// trackRestore follows each change of the local entry, the visible state or the catalog entry of s.
+// trackRestore follows each change of the local entry, the committed state or the catalog entry of s.
 func (n *Node) trackRestore(s *store) {
 	var epoch uint64
 	if s.shard != nil {
 		s.shard.changeCount++
 	}
-	if s.shard != nil && s.local.isReady && IsRestored(s.visible, s.local.promise.Epoch, &n.catalog.Stores[s.code]) {
+	if s.shard != nil && s.local.isReady && IsRestored(s.committed, s.local.promise.Epoch, &n.catalog.Stores[s.code]) {
 		epoch = s.local.promise.Epoch
 	}
 	if n.restored.current[s.code] == epoch {

@@ -37,7 +37,7 @@ type member struct {
 	unreadyCount int
 	// readyTime is the Node.logicalTime at which the member last became ready for a store.
 	readyTime uint64
-	// requirements lists heads that the member has announced and this node has not yet made visible, oldest first.
+	// requirements lists heads that the member has announced and this node has not yet committed, oldest first.
 	requirements []requirement
 }
 
@@ -49,7 +49,7 @@ type requirement struct {
 	logicalTime uint64
 }
 
-func (r requirement) isMet() bool { return !crdt.GetHead(r.store.visible).Less(r.head) }
+func (r requirement) isMet() bool { return !crdt.GetHead(r.store.committed).Less(r.head) }
 
 func (n *Node) loadShards() {
 	n.shards, n.heldShards = make([]*shard, len(n.catalog.Placement.Shards)), nil
@@ -156,7 +156,7 @@ func (n *Node) setEntry(s *store, m *member, next entry) {
 	case !next.isReady && previous.isReady:
 		m.unreadyCount++
 	}
-	if next.announced != previous.announced && crdt.GetHead(s.visible).Less(next.announced) {
+	if next.announced != previous.announced && crdt.GetHead(s.committed).Less(next.announced) {
 		m.addRequirement(requirement{s, next.announced, n.logicalTime})
 	}
 	*previous = next
@@ -171,7 +171,7 @@ func (m *member) addRequirement(r requirement) {
 	m.requirements = append(m.requirements, r)
 }
 
-// isCoveredAt reports whether m is ready for every store, and all that it had announced at logicalTime is visible
+// isCoveredAt reports whether m is ready for every store, and all that it had announced at logicalTime is committed
 // here. What it announced on becoming ready counts too, because that stands for its earlier incarnations.
 func (m *member) isCoveredAt(logicalTime uint64) bool {
 	for len(m.requirements) > 0 && m.requirements[0].isMet() {

@@ -48,9 +48,9 @@ type store struct {
 	formers []formerState
 	summary *wire.Summary
 
-	// A local state passes through uncommitted (ascending), committed (announced by a quorum), publishing and visible.
-	uncommitted                    []*wire.Summary
-	committed, publishing, visible *wire.Summary
+	// A local state is uncommitted (ascending) until a quorum has announced it.
+	uncommitted []*wire.Summary
+	committed   *wire.Summary
 
 	change   *list.Element
 	sequence uint64

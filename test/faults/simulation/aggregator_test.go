@@ -138,6 +138,7 @@ func (p *process) runStep(step func()) {
 		return
 	}
 	p.node.Flush()
+	p.recordCommits()
 	p.cuts.node.Flush()
 	p.node.Flush()
 	p.disconnectRestoredStores()
@@ -287,13 +288,6 @@ func (p *process) SaveState(state *wire.ReplicaState, done func(error)) {
 			p.world.recordEvent("exclusion saved", p.id, state.Exclusions)
 			p.world.injectFaultAfterExclusion(p.aggregator, state.Exclusions[0].Saved)
 		}
-	})
-}
-
-func (p *process) Publish(heads []crdt.StoreHead, done func()) {
-	p.scheduleStep(func() {
-		p.world.cuts.recordCommits(heads, p.world.now)
-		done()
 	})
 }
 

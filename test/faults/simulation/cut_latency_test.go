@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
 )
 
 // maxAddedWait bounds, in simulated time, what one node's fault adds to a page of another node.
@@ -93,6 +94,7 @@ func newHealthyCutWorld(seed uint64, minLatency time.Duration) *world {
 
 // measureFault adds the pages of the 2.5 s after the fault, during which every store writes.
 func (l *latencies) measureFault(w *world, fault singleFault) {
+	w.cuts.committedAt = map[crdt.StoreHead]time.Duration{}
 	w.scheduleRepeatedly(100*time.Millisecond, func() bool {
 		w.releaseVersions()
 		return true

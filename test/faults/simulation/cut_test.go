@@ -21,18 +21,24 @@ type cutWorld struct {
 	offered   []*cut.Cut
 	// aimedFaultRate is the share of applied frames that injectFaultAfterFrame follows with a fault.
 	aimedFaultRate float64
-	// committedAt has the time of each head's first commit, until it is answered. Each such delay is in answerDelays.
+	// committedAt, unless it is nil, has the time of each head's first commit, until it is answered. Each such delay is in
+	// answerDelays.
 	committedAt  map[crdt.StoreHead]time.Duration
 	answered     [storeCount]crdt.Head
 	answerDelays []time.Duration
 }
 
-func newCutWorld() *cutWorld { return &cutWorld{committedAt: map[crdt.StoreHead]time.Duration{}} }
-
-func (c *cutWorld) recordCommits(heads []crdt.StoreHead, now time.Duration) {
-	for _, head := range heads {
-		if _, isKnown := c.committedAt[head]; !isKnown && c.answered[head.Store].Less(head.Head) {
-			c.committedAt[head] = now
+func (p *process) recordCommits() {
+	c := p.world.cuts
+	if c.committedAt == nil {
+		return
+	}
+	for _, shard := range p.node.ListShards() {
+		for _, state := range p.node.ListStoreStates(shard.Code) {
+			head := crdt.StoreHead{Store: state.Store, Head: crdt.GetHead(state.Summary)}
+			if _, isKnown := c.committedAt[head]; !isKnown && c.answered[head.Store].Less(head.Head) {
+				c.committedAt[head] = p.world.now
+			}
 		}
 	}
 }

@@ -18,7 +18,7 @@ var plantedBugs = []plantedBug{
 	{"no read barrier", "barrier.go", "sh.IsQuorum(covered)", "covered|1 != 0"},
 	{"ack without a quorum", "push.go", "s.selectAnnouncers(delta.Summary) & s.selectReady()", "1<<63 - 1"},
 	{"no recovery at start", "recovery.go", "!isAllowed || !merged.Includes(sources)", "!isAllowed && sources == 0"},
-	{"publish without a quorum", "commit.go", " || !s.shard.IsQuorum(announcers)", ""},
+	{"commit without a quorum", "commit.go", " || !s.shard.IsQuorum(announcers)", ""},
 	{"a push ignores a later promise", "push.go", "case promised > head.Epoch:", "case false:"},
 	{"a move needs only the old majority", "quorum/quorum.go", " && set.HasMajorityOf(t.Next)", ""},
 	{"a move needs only the new majority", "quorum/quorum.go", "set.HasMajorityOf(t.Current) && ", ""},

@@ -71,7 +71,7 @@ func newWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world
 func newStoppedWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world {
 	return &world{
 		scheduler: newScheduler(random), catalog: catalog, till: till{now: startTime}, isScripted: isScripted,
-		maxLostCount: (len(catalog.Aggregators) - 2) / 2, tickInterval: 60 * time.Millisecond, cuts: newCutWorld(),
+		maxLostCount: (len(catalog.Aggregators) - 2) / 2, tickInterval: 60 * time.Millisecond, cuts: &cutWorld{},
 	}
 }
 
