@@ -52,8 +52,8 @@ func (b *Batch) Release() {
 	}
 }
 
-// batchRun is one attempt to answer a batch, under one chain revision and from one cut of each shard. It takes up to two
-// rounds: the independent queries, and the queries with stores_of.
+// batchRun is one attempt to answer a batch, under one chain revision and from one cut of each shard. It takes up to
+// two rounds: the independent queries, and the queries with stores_of.
 type batchRun struct {
 	*Coordinator
 	revision    *revisionState

@@ -25,7 +25,8 @@ func (r *batchRun) pinCuts(ctx context.Context) (err error) {
 	shards := listShards(r.revision, jobs)
 	for {
 		r.unpinParts()
-		if r.cuts, err = r.confirmCuts(ctx, r.revision, shards, r.pinParts); err != nil {
+		r.cuts, err = r.confirmCuts(ctx, r.revision, shards, r.pinParts)
+		if err != nil {
 			return err
 		}
 		for _, shard := range r.retries.unreachableShards {
@@ -33,10 +34,11 @@ func (r *batchRun) pinCuts(ctx context.Context) (err error) {
 			r.cuts.Unavailable.AddAll(r.revision.Shards[shard].StoreSet)
 		}
 		r.cuts.Unavailable = keepSelected(jobs, r.cuts.Unavailable)
-		if err = r.checkAvailability(jobs); err != nil {
+		if err := r.checkAvailability(jobs); err != nil {
 			return err
 		}
-		if err = r.checkMinVersions(jobs); err == nil {
+		err = r.checkMinVersions(jobs)
+		if err == nil {
 			break
 		}
 		if time.Since(start) > waitTimeout {

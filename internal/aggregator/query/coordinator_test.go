@@ -133,14 +133,14 @@ func TestPeerThatAnswersOtherSubqueriesIsNotHedged(t *testing.T) {
 	})
 }
 
-// executeInBackground starts query on node-0, and returns once it has asked for its cuts confirmationCount times.
-func executeInBackground(ctx context.Context, c *testCluster, query *model.Query, confirmationCount int64) <-chan error {
+// executeInBackground starts query on node-0, and returns once it has asked for its cuts callCount times.
+func executeInBackground(ctx context.Context, c *testCluster, query *model.Query, callCount int64) <-chan error {
 	done := make(chan error, 1)
 	go func() {
 		_, err := c.nodes[0].Execute(ctx, query)
 		done <- err
 	}()
-	for c.nodes[0].confirmationCount.Load() < confirmationCount && len(done) == 0 {
+	for c.nodes[0].confirmationCount.Load() < callCount && len(done) == 0 {
 		time.Sleep(time.Millisecond)
 	}
 	return done

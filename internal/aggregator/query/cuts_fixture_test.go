@@ -177,7 +177,8 @@ func (c *testCluster) distributeCut(sealed *cut.Cut, replicas []*testNode) error
 			continue
 		}
 		cuts, data := c.getReaderCuts(node, sealed.Shard), node.getCoordinator().GetCutData()
-		if sealer = node; cuts.isKept(sealed.ID) {
+		sealer = node
+		if cuts.isKept(sealed.ID) {
 			continue
 		}
 		if err := data.KeepCut(sealed); err != nil {

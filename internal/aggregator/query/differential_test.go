@@ -190,6 +190,11 @@ func (g *generator) describeBatch(nodeIndex int, queries []model.Query) string {
 	if err != nil {
 		return formatJSON(queries) + "\t" + err.Error()
 	}
+	return formatBatch(queries, batch)
+}
+
+// formatBatch releases batch.
+func formatBatch(queries []model.Query, batch *Batch) string {
 	defer batch.Release()
 	text := formatJSON(queries) + "\t"
 	text += formatJSON(batch.Stores, batch.Versions, batch.StoreLists, batch.ListWithheldDays())

@@ -1,6 +1,6 @@
-// Package query answers analysts' queries. A Coordinator validates a batch of queries, confirms one cut of each selected
-// shard, and takes the sums at those cuts from this node's reader or else from their owners. It turns them into rows,
-// versions and coverage. docs/reference/queries.md defines the semantics.
+// Package query answers analysts' queries. A Coordinator validates a batch of queries, confirms one cut of each
+// selected shard, and takes the sums at those cuts from this node's reader or else from their owners. It turns them
+// into rows, versions and coverage. docs/reference/queries.md defines the semantics.
 //
 // This package has the coordination, and three packages below it have the computation:
 //

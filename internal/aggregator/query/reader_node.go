@@ -20,7 +20,8 @@ func (n readerNode) GetLayout() *layout.Layout { return n.coordinator.getRevisio
 func (n readerNode) AdvanceSums(shard chain.ShardCode) {
 	n.coordinator.recordPublication()
 	for l := (*revisionState)(nil); l == nil || l.Catalog != n.GetCatalog(); {
-		if l = n.coordinator.getRevision(); l.isHeld(shard) {
+		l = n.coordinator.getRevision()
+		if l.isHeld(shard) {
 			n.coordinator.advanceShard(l, shard)
 		}
 	}

@@ -144,8 +144,8 @@ func (x *execution) hasAvailableStore(selection *layout.Selection, shard chain.S
 	return stores != nil && len(x.revision.RemoveStores(stores, x.unavailable).Members) > 0
 }
 
-// checkGathered returns the error that keeps gathered from being the answer, or nil. The reader's Parts may have counted
-// the shards that no owner has served, so the whole batch must start again without them.
+// checkGathered returns the error that keeps gathered from being the answer, or nil. The reader's Parts may have
+// counted the shards that no owner has served, so the whole batch must start again without them.
 func (r *batchRun) checkGathered(gathered *shardResult) error {
 	if gathered.refusal != nil || len(gathered.failedShards) == 0 {
 		return gathered.refusal

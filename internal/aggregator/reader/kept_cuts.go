@@ -135,7 +135,7 @@ func (r *Reader) getOwnedCut(l *layout.Layout, kept *keptCut) *OwnedCut {
 }
 
 // refreshSums returns the last sums of kept under any layout, or nil. It takes the shard's current ones whenever they
-// show the cut: an idle shard keeps its cut forever, while builds, checkpoints and edits of the catalog replace its sums.
+// show the cut: an idle shard keeps its cut forever, while builds, checkpoints and new catalogs replace its sums.
 func (r *Reader) refreshSums(l *layout.Layout, kept *keptCut) *OwnedCut {
 	current, last := r.node.GetSums(l, kept.cut.Shard), kept.sums.Load()
 	if current != nil && (last == nil || last.examined != current) {

@@ -114,7 +114,8 @@ func (r *Reader) loadFromPeer(ctx context.Context, nodeID string, request *query
 		if reply == nil {
 			reply = make([]byte, 0, response.Size)
 		}
-		if reply = append(reply, response.Chunk...); uint64(len(reply)) == response.Size {
+		reply = append(reply, response.Chunk...)
+		if uint64(len(reply)) == response.Size {
 			return reply, nil
 		}
 		request = &querypb.LoadRequest{Handle: response.Handle, Offset: uint64(len(reply))}
@@ -133,10 +134,11 @@ func (r *Reader) serveLoad(ctx context.Context, request *querypb.LoadRequest) ([
 	cuts := make([]*OwnedCut, len(request.Shards))
 	for index, shard := range request.Shards {
 		id := cut.ID{Incarnation: request.Cuts[index].GetIncarnation(), Sequence: request.Cuts[index].GetSequence()}
-		var err error
-		if cuts[index], err = r.AwaitCut(ctx, l, shard, id); err != nil {
+		owned, err := r.AwaitCut(ctx, l, shard, id)
+		if err != nil {
 			return nil, err
 		}
+		cuts[index] = owned
 	}
 	return r.parts[request.Part].ServeLoad(ctx, cuts, request.Body)
 }
@@ -199,7 +201,8 @@ func (s *loadServer) holdReply(serve func() ([]byte, error)) (handle uint64, err
 			s.dropReply(handle)
 		})}
 	}()
-	if content, err = serve(); err != nil {
+	content, err = serve()
+	if err != nil {
 		return 0, err
 	}
 	if len(content) > maxLoadBytes {

@@ -9,7 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// ShardState is all that an answer takes from one cut, apart from its cells. It depends on no catalog, and is immutable.
+// ShardState is all that an answer takes from one cut, apart from its cells. It is immutable, and needs no catalog.
 type ShardState struct {
 	Cut cut.ID
 	// Stores is by store index. A later catalog has more stores, which are empty if IsComplete, and otherwise unavailable.
