@@ -236,6 +236,8 @@ func (h *proxyHandler) filterCall(sourceID string, method rpc.Method, encoded []
 		return nil
 	case method == transport.MethodRepair:
 		request = &wire.RepairRequest{}
+	case method == transport.MethodFrames:
+		request = &wire.CutFrames{}
 	case method == transport.MethodSubquery && h.ForwardsSubqueries.Load():
 		request = &wire.Payload{}
 	default:
