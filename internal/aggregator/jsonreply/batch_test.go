@@ -99,26 +99,50 @@ func TestClientDecodesTheCaveatsOfABatch(t *testing.T) {
 	}
 }
 
-func TestClientDecodesPackedAndPlainBatchAlike(t *testing.T) {
+// describeResult lists what a batch carries of a result, with each row's labels in place of their codes.
+func describeResult(result *model.Result) string {
+	text := fmt.Sprint(result.Status, result.IsExact, result.From, result.To, result.RowCount, result.Measures)
+	for _, column := range result.Dimensions {
+		labels := make([]*string, len(column.Codes))
+		for index, code := range column.Codes {
+			if code != model.NullCode {
+				labels[index] = &column.Labels[code]
+			}
+		}
+		encoded, _ := json.Marshal(labels)
+		text += column.Name + string(encoded)
+	}
+	return text
+}
+
+func TestClientDecodesEveryPartOfABatch(t *testing.T) {
 	for _, rowCount := range []int{0, 1, 7, 40_000} {
 		batch := buildBatch(200, rowCount)
-		plain, plainError := decodeWithClient(t, encodeBatch(t, batch, false))
-		packed, packedError := decodeWithClient(t, encodeBatch(t, batch, true))
-		if plainError != nil || packedError != nil {
-			t.Fatal(plainError, packedError)
-		}
-		for _, index := range []int{0, 2} {
-			expected, actual := plain.Results[index], packed.Results[index]
-			if !reflect.DeepEqual(actual.Directory, expected.Directory) {
-				t.Errorf("%d rows: the directories differ", rowCount)
-			}
-			actual.Directory = expected.Directory
-			if fmt.Sprint(*actual) != fmt.Sprint(*expected) {
-				t.Errorf("%d rows: result %d is\n%.2000v, expected\n%.2000v", rowCount, index, *actual, *expected)
+		var expectedGaps []model.Gap
+		for code, id := range batch.Directory.GetStoreIDs() {
+			for _, group := range batch.Gaps {
+				if slices.Contains(group.Stores, uint32(code)) {
+					expectedGaps = append(expectedGaps, model.Gap{Store: id, From: group.From, To: group.To, Reason: group.Reason})
+				}
 			}
 		}
-		if !reflect.DeepEqual(packed.Errors, plain.Errors) {
-			t.Errorf("errors = %v, expected %v", packed.Errors, plain.Errors)
+		for _, body := range [][]byte{encodeBatch(t, batch, true), encodeCompactBatch(t, batch)} {
+			decoded, err := decodeWithClient(t, body)
+			if err != nil || decoded.Errors[1].Message != "from is missing" {
+				t.Fatalf("%d rows: error %v, or the second query lacks its own", rowCount, err)
+			}
+			for _, index := range []int{0, 2} {
+				actual, expected := describeResult(decoded.Results[index]), describeResult(batch.Results[index])
+				if actual != expected {
+					t.Errorf("%d rows: result %d is\n%.2000s, expected\n%.2000s", rowCount, index, actual, expected)
+				}
+			}
+			c := decoded.Results[0].Coverage
+			actual := fmt.Sprint(c.Behind, c.BehindSince, c.Withholding, c.PostedLate, c.Gaps)
+			expected := fmt.Sprint(batch.Behind, batch.BehindSince, batch.Withholding, batch.PostedLate, expectedGaps)
+			if actual != expected {
+				t.Errorf("%d rows: the coverage is\n%.2000s, expected\n%.2000s", rowCount, actual, expected)
+			}
 		}
 	}
 }
@@ -136,7 +160,40 @@ func TestClientRefusesMalformedPackedBatch(t *testing.T) {
 	}
 }
 
+func encodeCompactBatch(t *testing.T, batch *query.Batch) []byte {
+	t.Helper()
+	var body bytes.Buffer
+	known := &jsonreply.KnownVersions{IDs: "none", Bases: new(jsonreply.VersionBases)}
+	options := jsonreply.BatchOptions{IsPacked: true, KnownVersions: known}
+	if err := jsonreply.WriteBatch(&body, batch, options); err != nil {
+		t.Fatal(err)
+	}
+	return body.Bytes()
+}
+
+// Snappy's output can differ between processors, so the file is decoded and not compared.
+func TestClientDecodesTheCompactGoldenFile(t *testing.T) {
+	batch := buildBatch(530, 2)
+	body, _ := os.ReadFile("testdata/batch_compact.json")
+	actual, err := decodeWithClient(t, body)
+	expected, _ := decodeWithClient(t, encodeBatch(t, batch, true))
+	if err != nil || parseBaseID(body) == "" || !reflect.DeepEqual(actual.Results, expected.Results) {
+		t.Errorf("error %v, or the format has changed to\n%s", err, encodeCompactBatch(t, batch))
+	}
+}
+
 func TestDashboardUnpacksToThePlainBatch(t *testing.T) {
+	for _, storeCount := range []int{200, 40_000} {
+		batch := buildBatch(storeCount, 500)
+		plain := encodeBatch(t, batch, false)
+		checkDashboardUnpacks(t,
+			[2]json.RawMessage{encodeCompactBatch(t, batch), plain}, [2]json.RawMessage{encodeBatch(t, batch, true), plain})
+	}
+}
+
+// checkDashboardUnpacks passes each pair of a packed and a plain reply to one page.
+func checkDashboardUnpacks(t *testing.T, replies ...[2]json.RawMessage) {
+	t.Helper()
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("node is not installed")
 	}
@@ -144,13 +201,13 @@ func TestDashboardUnpacksToThePlainBatch(t *testing.T) {
 		import { deepStrictEqual } from 'node:assert';
 		import { json } from 'node:stream/consumers';
 		import { unpackBatch } from './static/packed.js';
-		const [packed, plain] = await json(process.stdin);
-		for (const { dimensions = {} } of plain.results) {
-			for (const name in dimensions) dimensions[name] = dimensions[name].map((label) => label?.toString() ?? null);
-		}
-		deepStrictEqual(unpackBatch(packed), plain);`
-	batch := buildBatch(200, 500)
-	input, _ := json.Marshal([]json.RawMessage{encodeBatch(t, batch, true), encodeBatch(t, batch, false)})
+		for (const [packed, plain] of await json(process.stdin)) {
+			for (const { dimensions = {} } of plain.results) {
+				for (const name in dimensions) dimensions[name] = dimensions[name].map((label) => label?.toString() ?? null);
+			}
+			deepStrictEqual(unpackBatch(packed), plain);
+		}`
+	input, _ := json.Marshal(replies)
 	command := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", script)
 	command.Dir, command.Stdin = "../../../web", bytes.NewReader(input)
 	if output, err := command.CombinedOutput(); err != nil {
