@@ -25,8 +25,9 @@ type round struct {
 }
 
 // roundQueue starts at most one round for each tick, after a burst of maxRoundTokens. So the messages and the core's
-// wakeups do not grow with the rate of requests.
+// wakeups do not grow with the rate of requests. A node's only request does not wait, since none would share its round.
 type roundQueue struct {
+	countRequests func() int
 	// wakeup has capacity 1.
 	wakeup chan struct{}
 
@@ -41,6 +42,9 @@ func (q *roundQueue) joinRound(join func(*round)) {
 	defer q.mutex.Unlock()
 	if q.next == nil {
 		q.next = &round{}
+		if q.tokenCount == 0 && q.countRequests() <= 1 {
+			q.tokenCount++
+		}
 		if q.tokenCount > 0 {
 			select {
 			case q.wakeup <- struct{}{}:

@@ -3,7 +3,8 @@ package aggregator
 import "testing"
 
 func TestRequestsBeyondTheBurstShareOneRoundForEachTick(t *testing.T) {
-	q := &roundQueue{wakeup: make(chan struct{}, 1)}
+	requestCount := 2
+	q := &roundQueue{wakeup: make(chan struct{}, 1), countRequests: func() int { return requestCount }}
 	addRead := func() { q.joinRound(func(r *round) { r.reads = append(r.reads, &cutRead{}) }) }
 	for range 10 * maxRoundTokens {
 		q.addToken()
@@ -23,5 +24,9 @@ func TestRequestsBeyondTheBurstShareOneRoundForEachTick(t *testing.T) {
 	q.addToken()
 	if r := q.takeRound(); r == nil || len(r.reads) != 2 {
 		t.Errorf("the tick starts %+v, expected a round of 2 reads", r)
+	}
+	requestCount = 1
+	if addRead(); len(q.wakeup) != 1 || q.takeRound() == nil {
+		t.Error("the only request waits for a tick")
 	}
 }
