@@ -1,16 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,31 +16,24 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/enrolment"
 	"github.com/storesum/storesum/internal/gateway/footprint"
 	"github.com/storesum/storesum/internal/gateway/pos"
-	"github.com/storesum/storesum/internal/gateway/server"
 	"github.com/storesum/storesum/internal/gateway/standby"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/vfs"
 )
 
-const minTakeoverTimeout = 100 * time.Millisecond
-
-// minDiskTimeout is longer than one operation takes on a busy disk that works.
-const minDiskTimeout = 20 * time.Second
-
 type gatewayOptions struct {
-	bundleDirectory, dataDirectory string
-	listenAddress, manualClock     string
-	aggregatorAddresses            map[string]string
-	peerURL                        string
-	takeoverTimeout                time.Duration
-	shouldRebuild                  bool
+	bundleDirectory, dataDirectory  string
+	listenAddress, manualClock      string
+	aggregatorAddresses             map[string]string
+	peerURL, keyPath                string
+	takeoverTimeout, replaceTimeout time.Duration
+	shouldRebuild                   bool
 }
 
 func init() {
@@ -66,9 +56,12 @@ func init() {
 	flags.BoolVar(&options.shouldRebuild, "rebuild", false,
 		"discard a damaged checkpoint; recover from the log, the released cells and the aggregators")
 	flags.StringVar(&options.peerURL, "peer", "",
-		"URL of the store's other gateway; one of the two is active, and the other a standby")
+		"URL of the store's other gateway; the active one mirrors its data directory to the other")
+	flags.StringVar(&options.keyPath, "key-file", "", "with --peer: file with a secret that both machines share")
 	flags.DurationVar(&options.takeoverTimeout, "takeover-timeout", 2*time.Minute,
 		"how long --peer must be silent before this gateway takes over")
+	flags.DurationVar(&options.replaceTimeout, "replace-timeout", 2*time.Hour,
+		"how long the aggregators must get nothing from --peer before this gateway takes over without a current copy")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("bundle"), command.MarkFlagRequired("data-dir")))
 	rootCommand.AddCommand(command)
 }
@@ -128,69 +121,47 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 }
 
 func (p *gatewayProcess) serveGateway(ctx context.Context) (err error) {
+	// The gateway stops after the HTTP server, which lets the requests in progress finish.
+	gatewayContext, stopGateway := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopGateway()
 	group, ctx := errgroup.WithContext(ctx)
-	supervisor, err := p.startMember(ctx)
+	start := p.startSingle
+	if p.options.peerURL != "" {
+		start = p.startPaired
+	}
+	handler, run, err := start(gatewayContext)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, p.member.SetRole(ctx, standby.Standby)) }()
 	p.registerMetrics()
-	listener, err := p.bundle.ListenHTTP(p.options.listenAddress)
-	if err != nil {
-		return err
-	}
-	handler := p.getTuner().WrapHandler(p.member)
-	p.config.Logger.Info("gateway listening", "address", listener.Addr(), "role", p.member.GetState().Role)
-	go p.renewer.Run(ctx, p.sendHeartbeat)
-	group.Go(func() error { return httpapi.Serve(ctx, listener, handler, p.config.Logger) })
-	if supervisor != nil {
-		group.Go(func() error { return supervisor.Run(ctx) })
-	}
+	handler = p.getTuner().WrapHandler(handler)
+	group.Go(run)
+	group.Go(func() error {
+		defer stopGateway()
+		listener, err := p.bundle.ListenHTTP(p.options.listenAddress)
+		if err != nil {
+			return err
+		}
+		p.config.Logger.Info("gateway listening", "address", listener.Addr(), "peer", p.options.peerURL)
+		go p.renewer.Run(ctx, p.sendHeartbeat)
+		return httpapi.Serve(ctx, listener, handler, p.config.Logger)
+	})
 	return group.Wait()
 }
 
-// startMember starts a standby and returns its supervisor. Without --peer, it starts the gateway and returns nil.
-func (p *gatewayProcess) startMember(ctx context.Context) (*standby.Supervisor, error) {
-	if p.options.peerURL == "" {
-		p.member = standby.NewMember(0, p.config.ManualTime, p.startGateway)
-		return nil, p.member.SetRole(ctx, standby.Active)
+// startSingle opens a gateway without --peer. It returns its handler, and a function that stops it once ctx has ended.
+func (p *gatewayProcess) startSingle(ctx context.Context) (http.Handler, func() error, error) {
+	if err := standby.PrepareSingle(p.config.Directory, isLocalFile); err != nil {
+		return nil, nil, fmt.Errorf("open %s: %w", p.options.dataDirectory, err)
 	}
-	peerURL, err := url.Parse(p.options.peerURL)
-	switch {
-	case err != nil || peerURL.Host == "" || peerURL.Scheme != "http" && peerURL.Scheme != "https":
-		return nil, fmt.Errorf("--peer is %q; expected a URL such as https://gateway-b.example.com:7600", p.options.peerURL)
-	case p.options.takeoverTimeout < minTakeoverTimeout:
-		return nil, fmt.Errorf("--takeover-timeout is %v; expected at least %v",
-			p.options.takeoverTimeout, minTakeoverTimeout)
-	case len(p.config.Catalog.Stores[0].Lanes) == 0:
-		return nil, fmt.Errorf("--peer needs lanes, whose outboxes supply the standby, and store %s has none in chain "+
-			"revision %d; add them, and copy the store's current catalog.json into the bundle",
-			p.bundle.ID, p.config.Catalog.Revision)
+	service, err := p.startGateway(ctx, nil, p.config.ManualTime)
+	if err != nil {
+		return nil, nil, err
 	}
-	epoch, err := gateway.ReadEpoch(p.config)
-	activeUntil, timeError := gateway.ReadActiveUntil(p.config)
-	if err := cmp.Or(err, timeError); err != nil {
-		return nil, fmt.Errorf("open %s: %w", p.options.dataDirectory, err)
-	}
-	p.member = standby.NewMember(epoch, p.config.ManualTime, p.startGateway)
-	monitor := &vfs.Monitor{}
-	p.config.Directory = monitor.WrapDirectory(p.config.Directory)
-	p.member.IsDiskHung = func() bool { return monitor.GetLongestWait() > max(p.options.takeoverTimeout, minDiskTimeout) }
-	p.member.SetActiveUntil(slices.MinFunc([]time.Time{activeUntil, cmp.Or(p.config.ManualTime, time.Now())},
-		time.Time.Compare))
-	p.member.StandbyHandler = server.NewStandbyHandler(server.StandbyConfig{
-		POSToken: p.bundle.POSToken, AdminToken: p.bundle.AdminToken, LocalSuffix: p.bundle.LocalSuffix,
-		Metrics: p.metrics, GetState: p.member.GetState, SetManualClock: p.member.SetManualClock,
-	})
-	transport := &http.Transport{}
-	p.bundle.ConfigurePeerTransport(transport)
-	peer := standby.Peer{
-		URL: peerURL.JoinPath("v1", "role").String(), POSToken: p.bundle.POSToken, Client: &http.Client{Transport: transport},
-	}
-	catalogSource := client.NewGateway(p.options.peerURL, p.bundle.AdminToken, p.bundle.ConfigurePeerTransport)
-	go p.renewer.FollowPeer(ctx, catalogSource, func() bool { return p.member.GetState().Role == standby.Standby })
-	return &standby.Supervisor{
-		Member: p.member, FetchPeer: peer.FetchState, Timeout: p.options.takeoverTimeout, Logger: p.config.Logger,
+	p.getState = func() standby.State { return standby.State{Role: standby.Active, Health: service.ReadHealth()} }
+	return service.Handler, func() error {
+		<-ctx.Done()
+		return service.Stop()
 	}, nil
 }
 
@@ -202,7 +173,7 @@ func (p *gatewayProcess) registerMetrics() {
 	p.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(expiry, func() float64 { return float64(p.bundle.GetCertificateExpiry().Unix()) }),
 		prometheus.NewGaugeFunc(isActive, func() float64 {
-			if p.member.GetState().Role == standby.Active {
+			if p.options.peerURL == "" || p.getState().Role == standby.Active {
 				return 1
 			}
 			return 0

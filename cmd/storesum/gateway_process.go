@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -32,27 +31,34 @@ type gatewayProcess struct {
 	// getTuner starts the tuner, whose settings would slow the first recovery.
 	getTuner func() *footprint.GCTuner
 	metrics  *prometheus.Registry
-	member   *standby.Member
+	getState func() standby.State
 	// link is that of the last active period, or nil.
 	link atomic.Pointer[uplink.Client]
 }
 
-// startGateway opens the data directory, and starts to release and sync. To the engine, a takeover is a restart.
-func (p *gatewayProcess) startGateway(ctx context.Context, manualTime time.Time) (*standby.Service, error) {
-	content, err := catalogfile.LoadForGateway(p.options.dataDirectory, p.bundle.Content)
+// startGateway opens the data directory, and starts to release and sync. guard is nil without --peer.
+func (p *gatewayProcess) startGateway(
+	ctx context.Context, guard *standby.Guard, manualTime time.Time,
+) (*standby.Service, error) {
+	content, err := p.loadCatalog()
 	if err != nil {
 		return nil, err
 	}
-	p.config.Catalog, p.config.ManualTime = content.Catalog, manualTime
-	if p.options.peerURL != "" { // A peer that does not answer may have been active at any time.
-		p.config.PeerActiveUntil = cmp.Or(p.member.GetPeerState().ActiveUntil, time.UnixMilli(math.MaxInt64))
+	if err := mirrorCatalog(guard, content); err != nil { // A gateway must start on a full disk.
+		p.config.Logger.Warn("the standby may get an earlier catalog", "error", err)
 	}
-	node, err := gateway.Open(p.config)
+	p.bundle.SetRevokedSerials(content.Catalog.RevokedSerials)
+	config := p.config
+	config.Catalog, config.ManualTime = content.Catalog, manualTime
+	if guard != nil {
+		config.Directory, config.Standby = guard.GetDirectory(), guard
+	}
+	node, err := gateway.Open(config)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", p.options.dataDirectory, err)
 	}
 	p.config.Rebuild = false
-	link := p.buildUplink(node, content)
+	link := p.buildUplink(node, guard, content)
 	p.link.Store(link)
 	tuner := p.getTuner()
 	node.OnVersion(func() {
@@ -64,19 +70,23 @@ func (p *gatewayProcess) startGateway(ctx context.Context, manualTime time.Time)
 	tasks.Go(func() { _ = link.Run(ctx) }) // It returns only nil.
 	tasks.Go(func() { node.RunSchedule(ctx) })
 	return &standby.Service{
-		Handler: p.buildHandler(node, link),
-		ReadState: func() standby.State {
-			peer := p.member.GetPeerState()
-			if node.EndSignOffs(time.Time{}, peer.EarlierActiveUntil) == nil { // CheckReady reports a failed write.
-				_ = node.EndSignOffs(peer.ActiveSince, peer.ActiveUntil)
-			}
+		Handler: p.buildHandler(node, guard, link),
+		ReadHealth: func() standby.Health {
 			epoch, err := node.GetEpoch()
-			isFailing := err != nil || node.CheckReady() != nil
-			return standby.State{
-				Epoch: epoch, IsFenced: link.GetStatus().IsFenced, IsFailing: isFailing, Time: node.GetStatus().Time,
+			status := link.GetStatus()
+			health := standby.Health{Epoch: epoch, IsFenced: status.IsFenced, IsFailing: err != nil || node.CheckReady() != nil}
+			if !status.IsConnected {
+				health.SyncError = cmp.Or(status.LastError, "not connected yet")
 			}
+			if config.Clock == nil {
+				health.Time = node.GetStatus().Time
+			}
+			return health
 		},
-		ShareFailedDays: node.ShareFailedDays,
+		OnChange: func() {
+			link.Notify()
+			link.SendHeartbeat() // It reports the number of copies.
+		},
 		Stop: func() error {
 			cancel()
 			tasks.Wait()
@@ -91,8 +101,10 @@ func (p *gatewayProcess) sendHeartbeat() {
 	}
 }
 
-func (p *gatewayProcess) buildUplink(node *gateway.Gateway, content catalogfile.Content) *uplink.Client {
-	return uplink.New(uplink.Config{
+func (p *gatewayProcess) buildUplink(
+	node *gateway.Gateway, guard *standby.Guard, content catalogfile.Content,
+) *uplink.Client {
+	config := uplink.Config{
 		Source: node, Bundle: p.bundle, Catalog: content.Catalog, Snapshot: content.Snapshot,
 		AddressOverrides: p.options.aggregatorAddresses, Logger: p.config.Logger,
 		OnRevoked: p.renewer.HandleRevocation, OnHelloResponse: node.ObserveHelloResponse,
@@ -115,24 +127,35 @@ func (p *gatewayProcess) buildUplink(node *gateway.Gateway, content catalogfile.
 			if err := current.SaveGatewaySuccessor(p.options.dataDirectory, next); err != nil {
 				return err
 			}
+			if err := mirrorCatalog(guard, next); err != nil {
+				return err
+			}
 			p.bundle.SetRevokedSerials(next.Catalog.RevokedSerials)
 			p.renewer.SetCatalog(next.Catalog)
 			return node.SetCatalog(next.Catalog)
 		},
-	})
+	}
+	if guard != nil {
+		config.Pair = guard
+	}
+	return uplink.New(config)
 }
 
-func (p *gatewayProcess) buildHandler(node *gateway.Gateway, link *uplink.Client) http.Handler {
+func (p *gatewayProcess) buildHandler(node *gateway.Gateway, guard *standby.Guard, link *uplink.Client) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(node)
-	return server.NewHandler(server.Config{
+	config := server.Config{
 		Gateway: node, POSToken: p.bundle.POSToken, AdminToken: p.bundle.AdminToken,
 		LocalSuffix: p.bundle.LocalSuffix, LocalTokenDirectory: p.options.dataDirectory,
 		Metrics: prometheus.Gatherers{p.metrics, registry}, Reconnect: link.Reconnect,
-		GetState: p.member.GetState,
+		GetState: func() standby.State { return p.getState() },
 		GetSyncStatus: func() server.SyncStatus {
 			status := link.GetStatus()
 			return server.SyncStatus{IsConnected: status.IsConnected, IsFenced: status.IsFenced, LastError: status.LastError}
 		},
-	})
+	}
+	if guard != nil {
+		config.Guard = guard
+	}
+	return server.NewHandler(config)
 }

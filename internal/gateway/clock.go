@@ -63,6 +63,10 @@ type trustedClock struct {
 	startLead time.Duration
 	// earlyDays are the wrong_clock gaps that this process has listed since now last stepped back.
 	earlyDays daySet
+	// standby may be nil. waitCount is its count at the last reading, and waitStart is zero unless that was odd.
+	standby   Standby
+	waitCount uint64
+	waitStart time.Time
 }
 
 // clockReading has the trusted time, the wall clock, and the aggregators' time as far as it is known.
@@ -187,6 +191,7 @@ func (c *trustedClock) stepTo(instant time.Time) {
 }
 
 func (c *trustedClock) readTime() clockReading {
+	defer c.recordWait(c.now)
 	if c.reader == nil {
 		return clockReading{c.now, c.now, c.now}
 	}

@@ -161,7 +161,7 @@ func TestRandomDirectPostsFlagEachDayThatTheyChange(t *testing.T) {
 			t.Fatalf("seed %d: Ingest has accepted a direct post", seed)
 		}
 		if seed%4 == 1 { // No commit has marked the days.
-			s.takeOverFromPeer(postTime)
+			s.takeOverFromCopyAt(postTime)
 		}
 		s.sendThrough(s.a) // Its commit saves the marks of a failed post.
 		for step := range time.Duration(3) {
@@ -197,34 +197,15 @@ func TestRefusedDirectPostThatALaneDeliversIsExact(t *testing.T) {
 	}
 }
 
-// takeOverFromPeer is takeOverAt for a standby that has polled its peer.
-func (s *laneStore) takeOverFromPeer(sinceStart time.Duration) {
-	polledDays := s.ShareFailedDays(nil)
-	s.replaceDisk(nil)
-	s.ShareFailedDays(polledDays)
-	s.syncAsNewProcess()
-	s.reportUntil(sinceStart, s.a, s.b)
-	s.syncAsNewProcess()
-}
-
 func TestTakeoverFromAFailingDiskFlagsAFailedDirectPost(t *testing.T) {
 	s := newSyncedLaneStore(t)
 	s.reportUntil(directPostTime+30*time.Minute, s.a, s.b)
 	failed := newReturn("return", firstLaneSaleID, directPostTime, 100)
 	s.failDirectPost(failed)
-	s.takeOverFromPeer(directPostTime + 40*time.Minute)
+	s.takeOverFromCopyAt(directPostTime + 40*time.Minute)
 	s.reportUntil(3*oneDay, s.a, s.b)
 	s.requireUnverifiedDays("0..1")
 	s.sendThrough(s.a, failed)
 	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 0, 1)
-	s.requireHealed()
-	if days := s.ShareFailedDays(nil); days[getTestDay(1)] != verifiedFailedDay {
-		t.Errorf("ShareFailedDays returns %v, expected that day 1 is verified", days)
-	}
-}
-
-func TestVerifiedFailedDayFlagsNothingAfterATakeover(t *testing.T) {
-	s := newSyncedLaneStore(t)
-	s.ShareFailedDays(map[cell.Day]int{getTestDay(1): verifiedFailedDay})
 	s.requireHealed()
 }

@@ -66,57 +66,6 @@ func (s *session) addFailedBatches(group []*batch) {
 	s.saveFailedDays(days.join(s.uncommittedFailedDays))
 }
 
-// The values of ShareFailedDays. A greater one supersedes a lesser one.
-const (
-	failedBatchDay = iota + 1
-	failedRefundDay
-	verifiedFailedDay
-)
-
-// ShareFailedDays adds the failed days that the store's gateways know, and returns those of this process. A disk that
-// keeps failing saves no mark, so only the peer's poll takes them to the successor.
-func (g *Gateway) ShareFailedDays(known map[cell.Day]int) map[cell.Day]int {
-	if g.addFailedDays(known) {
-		_, _ = g.updateState((*engine).refreshCaveats) // It logs a failure, and each later commit marks the days too.
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	own := map[cell.Day]int{}
-	for day := range g.failedBatchDays.all.iterateDays {
-		switch {
-		case g.engine != nil && g.engine.state.VerifiedDays.contains(day):
-			own[day] = verifiedFailedDay
-		case g.failedBatchDays.refunds.contains(day):
-			own[day] = failedRefundDay
-		default:
-			own[day] = failedBatchDay
-		}
-	}
-	return own
-}
-
-// addFailedDays reports whether known has a new day.
-func (g *Gateway) addFailedDays(known map[cell.Day]int) bool {
-	var days failedDays
-	for day, value := range known {
-		if value < verifiedFailedDay {
-			days.all.add(day, day)
-		}
-		if value == failedRefundDay {
-			days.refunds.add(day, day)
-		}
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	own := g.failedBatchDays
-	if g.isClosed || len(days.all.subtract(own.all))+len(days.refunds.subtract(own.refunds)) == 0 {
-		return false
-	}
-	g.failedBatchDays = own.join(days)
-	g.saveFailedDays(days.join(g.uncommittedFailedDays))
-	return true
-}
-
 // forgetFailedDays follows a commit that has saved the marks of committed. It also allocates the file.
 func (s *session) forgetFailedDays(committed failedDays) {
 	if uncommitted := s.uncommittedFailedDays; len(committed.all) > 0 || !s.hasFailedDaysFile {

@@ -28,12 +28,13 @@ import (
 // Config holds the parameters of Open.
 type Config struct {
 	Directory vfs.Directory
+	// Standby is nil unless another machine mirrors Directory.
+	Standby Standby
 	// Catalog is the result of chain.Catalog.ForStore.
 	Catalog *chain.Catalog
 	// Clock is nil for a manual clock, which starts at ManualTime or at the saved time if that is later.
-	Clock           ClockReader
-	ManualTime      time.Time
-	PeerActiveUntil time.Time // The last time at which the store's other gateway may have been active, or zero.
+	Clock      ClockReader
+	ManualTime time.Time
 	// Rebuild discards the checkpoint, and records the log's transactions again.
 	Rebuild bool
 	// PreviousShopperKey is the bundle's key, if it has one. Only the upgrade of a version 1 directory uses it.
@@ -51,7 +52,7 @@ type session struct {
 	clock              trustedClock
 	previousShopperKey []byte
 	verdictSecret      []byte
-	peerActiveUntil    time.Time
+	standby            Standby
 
 	catalog *chain.Catalog
 	index   *chain.Index
@@ -106,7 +107,7 @@ type Gateway struct {
 func Open(config Config) (*Gateway, error) {
 	g := &Gateway{onVersion: func() {}, session: session{
 		directory: config.Directory, logger: config.Logger, previousShopperKey: config.PreviousShopperKey,
-		clock: trustedClock{reader: config.Clock, now: config.ManualTime}, peerActiveUntil: config.PeerActiveUntil,
+		clock: trustedClock{reader: config.Clock, now: config.ManualTime, standby: config.Standby}, standby: config.Standby,
 		verdictSecret: config.VerdictSecret,
 	}}
 	g.setCatalog(config.Catalog)
@@ -114,6 +115,7 @@ func Open(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	if config.Rebuild {
+		g.reportDamage()
 		if err := g.discardDerivedFiles(); err != nil {
 			return nil, err
 		}
@@ -147,7 +149,6 @@ func (g *Gateway) recoverEngine() (err error) {
 	}
 	if err == nil {
 		g.committedLogEnd = g.engine.log.GetEnd()
-		g.engine.endSignOffsAtStart()
 		g.publishVersion()
 	}
 	return err

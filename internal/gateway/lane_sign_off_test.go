@@ -17,28 +17,19 @@ func newSignedOffStore(t *testing.T) *laneStore {
 	return s
 }
 
-func TestActivationEndsTheSignOffsThatThePeerMayHaveSeenEnd(t *testing.T) {
-	for peerActiveUntil, expected := range map[time.Duration]string{
-		11 * time.Hour: "", 40 * time.Hour: "no_transactions 1..1, missing_lane 1..2",
-	} {
+// The copy has each batch that the lost machine has confirmed, so it knows whether a sign-off has ended.
+func TestTakeoverKeepsExactlyTheSignOffsThatHaveNotEnded(t *testing.T) {
+	for hasEnded, expected := range map[bool]string{false: "", true: "no_transactions 1..1, missing_lane 1..2"} {
 		s := newSignedOffStore(t)
-		s.config.PeerActiveUntil, s.config.ManualTime = testStart.Add(peerActiveUntil), testStart.Add(2*oneDay+7*time.Hour)
-		s.restart(s.disk.CopyFiles())
+		if hasEnded {
+			s.sendThrough(s.b)
+		}
+		s.config.ManualTime = testStart.Add(2*oneDay + 7*time.Hour)
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
 		s.reportUntil(2*oneDay+9*time.Hour, s.a)
 		s.requireGaps(expected)
 		s.reportUntil(2*oneDay+11*time.Hour, s.a, s.b)
 		s.requireGaps("")
-	}
-}
-
-func TestPeerThatWasActiveAtTheSameTimeUncoversSignedOffDays(t *testing.T) {
-	for peerActiveUntil, expected := range map[time.Duration]string{
-		11 * time.Hour: "", 20 * time.Hour: "missing_lane 0..1",
-	} {
-		s := newSignedOffStore(t)
-		s.requireNoError(s.EndSignOffs(time.Time{}, testStart.Add(peerActiveUntil)))
-		s.reportUntil(oneDay+9*time.Hour, s.a)
-		s.requireGaps(expected)
 	}
 }
 
@@ -53,11 +44,4 @@ func TestNewOutboxUncoversTheDaysOfItsLanesSignOff(t *testing.T) {
 		s.reportUntil(oneDay+9*time.Hour, s.a)
 		s.requireGaps(expected)
 	}
-}
-
-func TestSignOffHoldsUntilThePeerBecomesActive(t *testing.T) {
-	s := newSignedOffStore(t)
-	s.requireNoError(s.EndSignOffs(testStart.Add(oneDay+6*time.Hour), testStart.Add(oneDay+7*time.Hour)))
-	s.reportUntil(oneDay+9*time.Hour, s.a)
-	s.requireGaps("missing_lane 1..1")
 }

@@ -34,6 +34,14 @@ func TestTakeoverBeforeTheFirstSaleLeavesNoFlag(t *testing.T) {
 	s.requireHealed()
 }
 
+// takeOverFromCopyAt continues on what a standby has: the synced files, as package mirror and test/store check.
+func (s *laneStore) takeOverFromCopyAt(sinceStart time.Duration) {
+	s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+	s.syncAsNewProcess()
+	s.reportUntil(sinceStart, s.a, s.b)
+	s.syncAsNewProcess()
+}
+
 func (s *laneStore) takeOverAt(sinceStart time.Duration) {
 	s.replaceDisk(nil)
 	s.syncAsNewProcess()

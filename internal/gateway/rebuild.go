@@ -15,6 +15,7 @@ const damagedCheckpointName = "damaged-checkpoint"
 // startRebuild discards the checkpoint after damage to it and its copy. That loses no transaction: the log has the
 // unacked ones, and the aggregators have the others.
 func (s *session) startRebuild(damage error) error {
+	s.reportDamage()
 	if err := s.discardDerivedFiles(); err != nil {
 		return errors.Join(damage, err)
 	}

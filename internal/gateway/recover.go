@@ -118,6 +118,9 @@ func (e *engine) recoverFromCheckpoint(saved *checkpoint) error {
 	if lost := mergeRanges(saved.state.LostRanges, e.logged.LostRanges); !slices.Equal(lost, saved.state.LostRanges) {
 		return e.recoverWithLostRanges(saved, lost)
 	}
+	if len(newlyLost) > 0 || e.dayFileDamage != nil {
+		e.reportDamage()
+	}
 	e.detectOlderDirectory()
 	e.addCopiedDays()
 	dropped, err := e.dropDamagedDays()
@@ -162,6 +165,7 @@ func (e *engine) detectOlderDirectory() {
 	if e.state.IsRebuilding || version >= publishedVersion && e.log.GetEnd() >= e.committedLogEnd {
 		return
 	}
+	e.reportDamage()
 	e.forgetVersions(fmt.Errorf("the data directory has version %d and log position %d, after this process saved "+
 		"version %d and position %d", version, e.log.GetEnd(), publishedVersion, e.committedLogEnd))
 	e.hasOwnMark, e.hasCopiedMark, e.ackedVersion = false, true, e.savedAckedVersion

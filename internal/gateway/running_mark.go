@@ -52,14 +52,14 @@ func (s *session) lacksMark() bool {
 
 // isOwnMark reports whether the file name holds its own creation time. A damaged one may be a copy.
 func (s *session) isOwnMark(name string) (bool, error) {
-	file, err := s.directory.Open(name)
+	file, err := s.getLocalDirectory().Open(name)
 	var content, expected []byte
 	if err == nil {
 		defer file.Close()
 		expected, err = encodeRunningMark(file)
 	}
 	if err == nil {
-		content, err = vfs.ReadFile(s.directory, name)
+		content, err = vfs.ReadFile(s.getLocalDirectory(), name)
 	}
 	if errors.Is(err, fs.ErrNotExist) || err != nil && !vfs.IsDamage(err) {
 		return false, err
@@ -79,7 +79,7 @@ func (s *session) ensureRunningMark() {
 
 func (s *session) writeRunningMark() error {
 	const temporaryName = "staging-" + runningMarkName + ".tmp"
-	file, err := s.directory.Create(temporaryName)
+	file, err := s.getLocalDirectory().Create(temporaryName)
 	if err != nil {
 		return err
 	}
@@ -90,12 +90,12 @@ func (s *session) writeRunningMark() error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := s.directory.Rename(temporaryName, runningMarkName); err != nil {
+	if err := s.getLocalDirectory().Rename(temporaryName, runningMarkName); err != nil {
 		return err
 	}
 	s.hasOwnMark, s.hasCopiedMark, s.hasMovedMark = true, false, false
-	_ = s.directory.Remove(stoppedMarkName) // No start reads it beside runningMarkName.
-	return s.directory.Sync()
+	_ = s.getLocalDirectory().Remove(stoppedMarkName) // No start reads it beside runningMarkName.
+	return s.getLocalDirectory().Sync()
 }
 
 // markStopped follows the last write. It leaves a copied mark, whose days may be unsaved.
@@ -104,7 +104,7 @@ func (s *session) markStopped() {
 		return
 	}
 	s.hasOwnMark = false
-	if err := errors.Join(s.directory.Rename(runningMarkName, stoppedMarkName), s.directory.Sync()); err != nil {
+	if err := errors.Join(s.getLocalDirectory().Rename(runningMarkName, stoppedMarkName), s.getLocalDirectory().Sync()); err != nil {
 		s.logger.Warn("renaming the file "+runningMarkName+" failed; a copy of the data directory will list a gap",
 			"error", err)
 	}

@@ -61,6 +61,7 @@ func (g *Gateway) SetManualClock(now time.Time) (uint64, error) {
 		if now.After(g.clock.now) {
 			e.limitLaneClaims(now)
 		}
+		g.clock.readTime() // A wait that has ended must not include this step.
 		g.clock.now = now
 		return e.runRelease(privacy.RunOptions{})
 	})

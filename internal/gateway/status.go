@@ -73,6 +73,11 @@ func (g *Gateway) GetStatus() Status {
 		Lanes:      g.listLanes(reading.getLatest()),
 	}
 	status.CopyCount = countCopies(status.Lanes)
+	if g.standby != nil {
+		if err := g.standby.CheckCopy(); err != nil {
+			status.CopyCount, status.Warnings = 1, append(status.Warnings, err.Error())
+		}
+	}
 	for _, caveat := range summary.Caveats {
 		if caveat.Kind == wire.Caveat_UNVERIFIED {
 			status.Unverified = append(status.Unverified, crdt.ToDayRange(caveat))

@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -94,19 +92,6 @@ func (g *Gateway) GetExposedThrough() (unixTime int64, shouldAnnounce bool) {
 		return g.clock.getStartTime().Unix(), len(g.store.Lanes) > 0
 	}
 	return g.engine.state.Recovery.Quarantine.Before - 1, len(g.store.Lanes) > 0
-}
-
-// ReadEpoch returns the epoch of a data directory that is not open, or 0 if it is damaged.
-func ReadEpoch(config Config) (uint64, error) {
-	s := &session{directory: config.Directory, logger: config.Logger}
-	s.setCatalog(config.Catalog)
-	saved, err := s.readCheckpoint()
-	if errors.Is(err, encoding.ErrDamaged) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	return saved.state.Epoch, nil
 }
 
 // continueFromCentral restores from the version central, whose cells have been adopted.

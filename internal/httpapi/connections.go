@@ -53,7 +53,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 func (l *limitedListener) trackState(connection net.Conn, state http.ConnState) {
 	c := connection.(*limitedConnection)
 	c.headerLineCount.Store(0)
-	c.isActive.Store(state == http.StateActive)
+	c.isActive.Store(state == http.StateActive || state == http.StateHijacked)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if c.element != nil {

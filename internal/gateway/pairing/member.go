@@ -12,7 +12,11 @@
 // See journal/decisions/gateway-mirror.md.
 package pairing
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/storesum/storesum/internal/crdt"
+)
 
 // Position orders the directories of a pair. Of two, the later one has every write that either has confirmed. The zero
 // value is that of an empty or damaged directory.
@@ -44,7 +48,8 @@ type Rank struct {
 	ProcessID string
 }
 
-func (r Rank) isAbove(other Rank) bool {
+// IsAbove reports whether the directory of r is the one to copy.
+func (r Rank) IsAbove(other Rank) bool {
 	if order := r.Compare(other.Position); order != 0 {
 		return order > 0
 	}
@@ -84,6 +89,28 @@ const (
 	AfterSync
 )
 
+// SyncTask is what a machine may send to the aggregators.
+type SyncTask uint8
+
+// The tasks.
+const (
+	Wait SyncTask = iota
+	// Claim needs a new epoch, since the peer's directory may have the current one.
+	Claim
+	// Exclude pushes a version without new cells, which needs no confirmation.
+	Exclude
+	Sync
+)
+
+// Grant is what the reply to a claim shows.
+type Grant struct {
+	Epoch  uint64
+	Newest crdt.Head
+	// NeedsRestore means that Newest is not in the directory's history, and HasLostVersions that a restore or a loss of
+	// the aggregators may have taken a later version.
+	NeedsRestore, HasLostVersions bool
+}
+
 // Member is one machine's side of the protocol. After each call that changes Record, the caller syncs it before it acts
 // on the result. Only that of CountCommit needs no sync.
 type Member struct {
@@ -102,6 +129,19 @@ func (m *Member) GetConfirmation() Confirmation {
 	return Never
 }
 
+// GetSyncTask returns the task of the current phase.
+func (m *Member) GetSyncTask() SyncTask {
+	switch {
+	case m.GetConfirmation() != Never:
+		return Sync
+	case m.Phase == Claiming:
+		return Claim
+	case m.Phase == Excluding:
+		return Exclude
+	}
+	return Wait
+}
+
 // CountCommit follows each sync of a paired machine. A directory that returns on an old disk then ranks below its peer.
 // If a power loss takes the count, both directories still have every confirmed write, and either may be copied.
 func (m *Member) CountCommit() { m.Record.Commit++ }
@@ -109,7 +149,7 @@ func (m *Member) CountCommit() { m.Record.Commit++ }
 // AcceptOffer reports whether the machine takes a copy from a peer. If so, the caller first stops its gateway and any
 // stream. own must have the Position of the directory's current Record.
 func (m *Member) AcceptOffer(own, offer Rank) bool {
-	if !offer.isAbove(own) {
+	if !offer.IsAbove(own) {
 		return false
 	}
 	m.Phase, m.Record.IsAlone = Following, false

@@ -78,14 +78,15 @@ func TestCopyCountIsPublicAndLanesAreLocal(t *testing.T) {
 }
 
 func TestStandbyServesOnlyItsRoleAndClock(t *testing.T) {
-	member := standby.NewMember(3, time.Unix(0, 0), nil)
+	state := standby.State{Role: standby.Standby, Reason: "the other gateway is active"}
 	s := &testServer{t: t, handler: NewStandbyHandler(StandbyConfig{
 		POSToken: "pos", AdminToken: "admin", Metrics: prometheus.NewRegistry(),
-		GetState: member.GetState, SetManualClock: member.SetManualClock,
+		GetState:       func() standby.State { return state },
+		SetManualClock: func(now time.Time) error { state.Time = now; return nil },
 	})}
 	const clock = `"time":"2027-01-07T21:00:00Z"`
 	s.checkExchanges(
-		exchange{"pos", lanePattern, "", http.StatusServiceUnavailable, "is a standby"},
+		exchange{"pos", lanePattern, "", http.StatusServiceUnavailable, "is a standby: the other gateway is active"},
 		exchange{"", "GET /readyz", "", http.StatusServiceUnavailable, "is a standby"},
 		exchange{"", rolePattern, "", http.StatusUnauthorized, ""},
 		exchange{"pos", "POST /v1/clock", "{" + clock + "}", http.StatusForbidden, ""},

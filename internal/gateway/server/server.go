@@ -33,6 +33,8 @@ type Config struct {
 	Metrics                          prometheus.Gatherer
 	GetSyncStatus                    func() SyncStatus
 	GetState                         func() standby.State
+	// Guard is nil for a gateway without a standby.
+	Guard Guard
 	// Reconnect ends the sync client's backoff, so that a settle is delivered at once.
 	Reconnect func()
 }
@@ -62,6 +64,8 @@ const (
 	closePattern        = "POST /v1/days/{date}/close"
 )
 
+const clockPattern, catalogPattern = "POST /v1/clock", "GET /v1/catalog"
+
 func (s *server) listRoutes() map[string]route {
 	return map[string]route{
 		transactionsPattern:            s.postTransactions,
@@ -69,11 +73,11 @@ func (s *server) listRoutes() map[string]route {
 		"POST /v1/transactions/list":   s.admission.limitListing(s.listTransactions),
 		"POST /v1/transactions/remove": s.removeTransactions,
 		"POST /v1/settle":              s.postSettle,
-		"POST /v1/clock":               buildClockRoute(s.Gateway.SetManualClock),
+		clockPattern:                   buildClockRoute(s.Gateway.SetManualClock),
 		"POST /v1/clock/confirm":       buildClockRoute(s.Gateway.ConfirmClock),
 		rolePattern:                    s.getRole,
 		"GET /v1/status":               s.getStatus,
-		"GET /v1/catalog":              s.getCatalog,
+		catalogPattern:                 s.getCatalog,
 		"GET /v1/totals":               s.guardCells(s.getTotals),
 		"GET /v1/cells":                s.admission.limitListing(s.guardCells(s.getCells)),
 		"POST /v1/days/close":          s.postCloses,
@@ -92,18 +96,19 @@ func NewHandler(config Config) http.Handler {
 	admin := httpapi.Token{Name: "admin", Value: config.AdminToken}
 	local := httpapi.Token{Name: "admin", Value: config.AdminToken + config.LocalSuffix}
 	till := httpapi.Token{Name: "POS", Value: config.POSToken}
-	mux := httpapi.NewMux(config.Gateway.CheckReady, prometheus.GathererFunc(s.gatherMetrics))
+	mux := httpapi.NewMux(s.checkReady, prometheus.GathererFunc(s.gatherMetrics))
 	for pattern, handler := range s.listRoutes() {
 		handler = checkParameters(pattern, handler)
 		if pattern != transactionsPattern {
 			handler = s.admission.limitCommand(handler)
 		}
-		forAdmin := httpapi.RequireToken([]httpapi.Token{admin, local}, []httpapi.Token{till}, handler)
+		guarded := s.guardReplies(pattern, handler)
+		forAdmin := httpapi.RequireToken([]httpapi.Token{admin, local}, []httpapi.Token{till}, guarded)
 		if pattern != transactionsPattern && pattern != closePattern && pattern != rolePattern {
 			mux.Handle(pattern, forAdmin)
 			continue
 		}
-		forTill := httpapi.RequireToken([]httpapi.Token{till, admin, local}, nil, handler)
+		forTill := httpapi.RequireToken([]httpapi.Token{till, admin, local}, nil, guarded)
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Query().Has("history") {
 				forAdmin.ServeHTTP(writer, request)

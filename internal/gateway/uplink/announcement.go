@@ -39,7 +39,7 @@ func (p *Protocol) announceDelta(delta *wire.Delta) (isReplaced bool, err error)
 		return false, nil
 	}
 	through, shouldAnnounce := source.GetExposedThrough()
-	if !shouldAnnounce && p.exposed.GetAnnouncedThrough() == 0 { // A promise outlasts the lanes.
+	if !shouldAnnounce && p.Pair == nil && p.exposed.GetAnnouncedThrough() == 0 { // A promise outlasts the lanes.
 		return false, nil
 	}
 	through = max(through, delta.Summary.RecordedThrough, p.exposed.GetAnnouncedThrough(), p.announcedThrough, 1)

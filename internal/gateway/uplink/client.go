@@ -33,6 +33,8 @@ const (
 // Config configures a Client. Source, Bundle and Catalog are required.
 type Config struct {
 	Source crdt.Source
+	// Pair is nil for a gateway without a standby.
+	Pair   Pair
 	Bundle *bundle.Bundle
 	// Catalog is the newest store-scoped catalog that the gateway has.
 	Catalog *chain.Catalog
@@ -114,9 +116,11 @@ func New(config Config) *Client {
 	if config.Dial == nil {
 		config.Dial = transport.DialTCP
 	}
+	protocol := NewProtocol(config.Catalog.Stores[0].Code, config.Source, rand.Uint64()|1)
+	protocol.Pair = config.Pair
 	return &Client{
 		config:    config,
-		protocol:  NewProtocol(config.Catalog.Stores[0].Code, config.Source, rand.Uint64()|1),
+		protocol:  protocol,
 		changed:   make(chan struct{}, 1),
 		reconnect: make(chan struct{}, 1),
 		heartbeat: time.NewTimer(heartbeatInterval),

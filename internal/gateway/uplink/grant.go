@@ -143,6 +143,11 @@ func (p *Protocol) applyGrant() error {
 	grant, newest := p.grant, p.grant.GetNewest()
 	p.followsRestore = crdt.IsRestored(newest.GetEpoch(), grant.Epoch)
 	needsRestore, err := p.needsRestore(newest)
+	if err == nil {
+		if isAccepted, err := p.askPair(needsRestore); !isAccepted {
+			return err
+		}
+	}
 	switch {
 	case p.previousEpoch != 0 && newest.GetEpoch() > p.previousEpoch && (!p.followsRestore || p.isSupersededBy(newest)):
 		return p.markFenced(newest.GetEpoch())
@@ -172,8 +177,7 @@ func (p *Protocol) applyGrant() error {
 // because the replicas have lost the versions after it.
 func (p *Protocol) listUnverifiedRestart(newest *wire.Summary) error {
 	store, hasEpoch := p.source.(EpochStore)
-	hasLostVersions := p.followsRestore || newest.GetVersion() < p.source.GetAckedVersion()
-	if !hasEpoch || p.previousEpoch != 0 || !hasLostVersions {
+	if !hasEpoch || p.previousEpoch != 0 || !p.hasLostVersions(newest) {
 		return nil
 	}
 	return store.AddRestartGap()

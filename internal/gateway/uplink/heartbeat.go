@@ -29,7 +29,10 @@ func (c *connection) sendHello() {
 		NeedsConfirmedCatalog: !c.hasHelloResponse && c.mustAwaitCatalog(),
 	}
 	if source, hasMark := c.config.Source.(LogMarkSource); hasMark {
-		hello.LogMark = source.GetLogMark()
+		// A mark past the standby's log would make its copy look like an old disk.
+		if mark := source.GetLogMark(); mark != nil && c.protocol.confirmWrites() {
+			hello.LogMark = mark
+		}
 	}
 	c.describeCatalog(hello)
 	c.sendMessage(hello)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/gateway/pairing"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -37,6 +38,8 @@ type Protocol struct {
 	claimant uint64
 	// MaxPushBytes is the size above which a push is first sent without its blocks, and then in parts.
 	MaxPushBytes int
+	// Pair is nil for a gateway without a standby.
+	Pair Pair
 
 	epoch           uint64 // The epoch that this process writes in, or 0 while it must claim one.
 	previousEpoch   uint64 // The last epoch that this process wrote in.
@@ -118,11 +121,16 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 	if p.isWaiting {
 		return nil, nil
 	}
+	task := p.followPair()
+	if task == pairing.Wait {
+		return nil, nil
+	}
 	p.detectRebuild()
 	if p.grant != nil && !p.isRestoring {
-		if err := p.applyGrant(); err != nil {
+		if err := p.applyGrant(); err != nil || p.grant != nil && !p.isRestoring {
 			return nil, err
 		}
+		return p.PollRequest() // The task may have changed.
 	}
 	request := &wire.GatewayMessage{RequestId: p.requestID + 1}
 	version := p.source.GetSummary().GetVersion()
@@ -144,7 +152,7 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		return nil, nil
 	case p.isFenced:
 		days, err := p.getUnackedDays()
-		if days == nil {
+		if days == nil || !p.confirmWrites() {
 			return nil, err
 		}
 		p.sent.Version, p.reportedDays = version, days
@@ -161,6 +169,9 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		}
 		if p.detectRebuild() || p.epoch == 0 {
 			return p.PollRequest()
+		}
+		if task != pairing.Exclude && !p.confirmWrites() {
+			return nil, nil
 		}
 		delta.Store, delta.Summary.Epoch, delta.Summary.Writer = p.store, p.epoch, p.claimant
 		delta.Summary.HistoryId, delta.Summary.IsClockAhead = p.historyID, p.isAheadOfCentralTime(delta.Summary)
@@ -205,6 +216,11 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 		}
 		p.saveCentralManifest(body.State)
 	case *wire.AggregatorMessage_Ack:
+		if p.Pair != nil {
+			if err := p.Pair.HandleAck(p.sent.Epoch); err != nil {
+				return err
+			}
+		}
 		p.announcedThrough = p.sentAnnouncement
 		if p.isSentAnnouncement {
 			p.supersededCount = 0

@@ -44,6 +44,9 @@ func (s *session) replayFailover(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
+	if err := store.pair.WaitUntilReplicated(ctx); err != nil {
+		return err
+	}
 	lost, err := store.pair.FindActive(ctx)
 	if err != nil {
 		return err

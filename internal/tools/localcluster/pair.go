@@ -62,7 +62,7 @@ func (c *Cluster) AddPair(gateway *Gateway, hasProxies bool) (*Pair, error) {
 	for index, machine := range pair.Machines {
 		other := pair.Machines[1-index]
 		machine.Gateway.ExtraArguments = append(machine.Gateway.ExtraArguments,
-			"--peer", "http://"+other.gatewayAddress, "--takeover-timeout", "1s")
+			"--peer", "http://"+other.gatewayAddress, "--takeover-timeout", "1s", "--key-file="+keyPath)
 		machine.Relay.buildArguments = func() []string {
 			arguments := []string{
 				"relay", "--lane", PairLanes[index].ID, "--key-file", keyPath, "--listen", machine.Relay.HTTPAddress,
@@ -182,12 +182,31 @@ func (p *Pair) SetPartitioned(isPartitioned bool) {
 	}
 }
 
-// WaitUntilReplicated waits until both relays report two copies.
+// WaitUntilReplicated waits until both relays and the active gateway report two copies.
 func (p *Pair) WaitUntilReplicated(ctx context.Context) error {
+	if err := p.WaitUntilMirrored(ctx); err != nil {
+		return err
+	}
 	return p.WaitUntilDelivered(ctx, time.Time{})
 }
 
-// WaitUntilDelivered is WaitUntilReplicated that also waits until a gateway has both lanes up to the minute of instant.
+// WaitUntilMirrored waits until the standby gateway has a current copy.
+func (p *Pair) WaitUntilMirrored(ctx context.Context) error {
+	return WaitUntil(ctx, func() error {
+		active, err := p.FindActive(ctx)
+		var state struct{ Mirrored bool }
+		if err == nil {
+			err = active.Gateway.Client.Call(ctx, http.MethodGet, "/v1/role", nil, &state)
+		}
+		if err == nil && !state.Mirrored {
+			return fmt.Errorf("the standby of %s has no current copy", active.Gateway.ID)
+		}
+		return err
+	})
+}
+
+// WaitUntilDelivered waits until both relays report two copies, and a gateway has both lanes up to the minute of
+// instant.
 func (p *Pair) WaitUntilDelivered(ctx context.Context, instant time.Time) error {
 	return WaitUntil(ctx, func() error {
 		for _, machine := range p.Machines {

@@ -81,6 +81,13 @@ func (r *Receiver) applyOperation(o operation) error {
 	return installStaged(r.directory)
 }
 
+// IsInstalled reports whether the directory's own files are the stream's.
+func (r *Receiver) IsInstalled() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.prefix == "" && r.err == nil
+}
+
 // Close waits for the batch in progress, and refuses all later ones. After it has returned nil, the directory can be
 // opened, and another call changes nothing, since the staged files may then be a later receiver's.
 func (r *Receiver) Close() error {

@@ -2,43 +2,35 @@ package mirror
 
 import (
 	"errors"
-	"io/fs"
 	"slices"
 	"strings"
 
-	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/vfs"
 )
 
 const (
 	// stagedPrefix precedes the name of each file of a copy that is not installed yet.
 	stagedPrefix = "mirror-staged-"
-	// manifestName lists the files of a complete copy. While it exists, the directory is between two states, and only
-	// Recover may use it.
-	manifestName                   = "mirror-manifest"
-	manifestFormat encoding.Format = "storesum mirror manifest 1\n"
-	nameSeparator                  = "/"
+	// While one of the marks exists, the directory is between two states, and only Recover may use it. They name the two
+	// steps of an installation, and are empty, so they have no content that damage could make unreadable.
+	removingMarkName = "mirror-removing"
+	renamingMarkName = "mirror-renaming"
 )
 
-// isReserved also covers the temporary file of the manifest.
 func isReserved(name string) bool {
-	return strings.HasPrefix(name, stagedPrefix) || strings.Contains(name, manifestName)
+	return strings.HasPrefix(name, stagedPrefix) || name == removingMarkName || name == renamingMarkName
 }
 
-// installStaged replaces the directory's files with the staged ones. The manifest's sync is the point of commit.
+// installStaged replaces the directory's files with the staged ones. The first mark's sync is the point of commit.
 func installStaged(directory vfs.Directory) error {
-	names, err := directory.List()
-	var stagedNames []string
-	for _, name := range names {
-		if finalName, isStaged := strings.CutPrefix(name, stagedPrefix); isStaged && err == nil {
-			stagedNames, err = append(stagedNames, finalName), useFile(directory, name, vfs.File.Sync)
+	err := visitFiles(directory, func(name string) error {
+		if !strings.HasPrefix(name, stagedPrefix) {
+			return nil
 		}
-	}
+		return useFile(directory, name, vfs.File.Sync)
+	})
 	if err == nil {
-		err = directory.Sync()
-	}
-	if err == nil {
-		err = vfs.WriteChecksummed(directory, manifestName, manifestFormat, []byte(strings.Join(stagedNames, nameSeparator)))
+		err = vfs.WriteFile(directory, removingMarkName, nil)
 	}
 	if err != nil {
 		return err
@@ -49,23 +41,31 @@ func installStaged(directory vfs.Directory) error {
 // Recover completes an installation that has passed its point of commit, and deletes any other staged copy. It must
 // precede every other use of a directory that a Receiver may have written.
 func Recover(directory vfs.Directory) error {
-	manifest, err := vfs.ReadChecksummed(directory, manifestName, manifestFormat)
-	if errors.Is(err, fs.ErrNotExist) {
-		return removeFiles(directory, isReserved)
-	}
-	if err == nil { // The process that wrote the manifest may have ended before its sync.
-		err = directory.Sync()
-	}
-	if err != nil {
+	names, err := directory.List()
+	if err != nil || !slices.ContainsFunc(names, isReserved) {
 		return err
 	}
-	names := strings.FieldsFunc(string(manifest), func(r rune) bool { return string(r) == nameSeparator })
-	for _, name := range names {
-		if err := directory.Rename(stagedPrefix+name, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// The process that wrote a mark may have ended before its sync.
+	if err := directory.Sync(); err != nil {
+		return err
+	}
+	if slices.Contains(names, removingMarkName) && !slices.Contains(names, renamingMarkName) {
+		if err := removeFiles(directory, func(name string) bool { return !isReserved(name) }); err != nil {
 			return err
 		}
+		if err := directory.Rename(removingMarkName, renamingMarkName); err != nil {
+			return err
+		}
+		return Recover(directory)
 	}
-	err = removeFiles(directory, func(name string) bool { return name != manifestName && !slices.Contains(names, name) })
+	if slices.Contains(names, renamingMarkName) {
+		err = visitFiles(directory, func(name string) error {
+			if finalName, isStaged := strings.CutPrefix(name, stagedPrefix); isStaged {
+				return directory.Rename(name, finalName)
+			}
+			return nil
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -74,11 +74,19 @@ func Recover(directory vfs.Directory) error {
 
 // removeFiles removes the files that isSelected accepts, and syncs the directory.
 func removeFiles(directory vfs.Directory, isSelected func(name string) bool) error {
-	names, err := directory.List()
-	for _, name := range names {
-		if isSelected(name) && err == nil {
-			err = directory.Remove(name)
+	return visitFiles(directory, func(name string) error {
+		if !isSelected(name) {
+			return nil
 		}
+		return directory.Remove(name)
+	})
+}
+
+// visitFiles calls visit for each file until it fails, and then syncs the directory.
+func visitFiles(directory vfs.Directory, visit func(name string) error) error {
+	names, err := directory.List()
+	for index := 0; index < len(names) && err == nil; index++ {
+		err = visit(names[index])
 	}
 	if err != nil {
 		return err

@@ -23,6 +23,7 @@ type Target struct {
 type Stream struct {
 	source *Source
 	target Target
+	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// uncopied has the files that existed at the start. Only Copy uses it.
 	uncopied []*sourceFile
@@ -40,7 +41,7 @@ type Stream struct {
 // The caller continues with Copy and Install.
 func (s *Source) StartStream(ctx context.Context, target Target) *Stream {
 	ctx, cancel := context.WithCancelCause(ctx)
-	stream := &Stream{source: s, target: target, cancel: cancel}
+	stream := &Stream{source: s, target: target, ctx: ctx, cancel: cancel}
 	stream.changed.L = &stream.mutex
 	context.AfterFunc(ctx, func() { stream.endWithError(context.Cause(ctx)) })
 	go stream.sendBatches(ctx)
@@ -114,13 +115,29 @@ func (s *Stream) Install() error {
 
 // Flush returns nil once the target has applied every change and sync that preceded the call. It fails on a stream that
 // has ended, which may have missed changes.
-func (s *Stream) Flush() error {
+func (s *Stream) Flush() error { return s.FlushContext(context.Background()) }
+
+// FlushContext is Flush that stops waiting when ctx ends, which does not end the stream.
+func (s *Stream) FlushContext(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.changed.Broadcast()
+	})()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for count := s.queuedCount; s.appliedCount < count && s.err == nil; {
-		s.changed.Wait()
+	for count := s.queuedCount; s.appliedCount < count && s.err == nil; s.changed.Wait() {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 	}
 	return s.err
+}
+
+// WaitUntilEnded returns the error that has ended the stream.
+func (s *Stream) WaitUntilEnded() error {
+	<-s.ctx.Done()
+	return context.Cause(s.ctx)
 }
 
 // Close ends the stream. The target may still apply the batch in flight, but gets no change that follows the call.
