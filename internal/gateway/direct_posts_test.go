@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/tools/simulate"

@@ -219,7 +219,7 @@ paths:
       security: [{posToken: []}, {adminToken: []}]
       responses:
         "200":
-          description: The role. The other fields are as of the previous call.
+          description: The role. `epoch`, `fenced`, `failing` and `time` can be a second old.
           content:
             application/json:
               schema:
@@ -231,13 +231,8 @@ paths:
                   process_id: {type: string, description: Random.}
                   fenced: {type: boolean}
                   failing: {type: boolean, description: The disk fails.}
-                  active_until: {type: string, format: date-time, description: It has not been active since.}
-                  active_since: {type: string, format: date-time, description: When this process last became active.}
-                  earlier_active_until: {type: string, format: date-time, description: active_until at that time.}
-                  failed_days:
-                    type: object
-                    description: By date, 1 if a batch of that day was not saved, 2 if it had a refund, 3 once it is verified.
-                    additionalProperties: {type: integer}
+                  mirrored: {type: boolean, description: "It is active, and its standby has a current copy."}
+                  reason: {type: string, description: Why a standby confirms nothing.}
                   time: {type: string, format: date-time, description: Only with a manual clock.}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
