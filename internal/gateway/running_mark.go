@@ -104,7 +104,8 @@ func (s *session) markStopped() {
 		return
 	}
 	s.hasOwnMark = false
-	if err := errors.Join(s.getLocalDirectory().Rename(runningMarkName, stoppedMarkName), s.getLocalDirectory().Sync()); err != nil {
+	directory := s.getLocalDirectory()
+	if err := errors.Join(directory.Rename(runningMarkName, stoppedMarkName), directory.Sync()); err != nil {
 		s.logger.Warn("renaming the file "+runningMarkName+" failed; a copy of the data directory will list a gap",
 			"error", err)
 	}

@@ -107,13 +107,15 @@ func (r *guardedReply) confirmReply() {
 }
 
 func (r *guardedReply) WriteHeader(status int) {
-	if r.confirmReply(); r.err == nil {
+	r.confirmReply()
+	if r.err == nil {
 		r.ResponseWriter.WriteHeader(status)
 	}
 }
 
 func (r *guardedReply) Write(content []byte) (int, error) {
-	if r.confirmReply(); r.err != nil {
+	r.confirmReply()
+	if r.err != nil {
 		return len(content), nil // The refusal is the whole reply.
 	}
 	return r.ResponseWriter.Write(content)

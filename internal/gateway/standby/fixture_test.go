@@ -194,7 +194,8 @@ func (m *machine) startService(
 		}),
 		ReadHealth: func() standby.Health {
 			health := standby.Health{IsFenced: isFenced.Load(), IsFailing: node.CheckReady() != nil}
-			if health.Time = node.GetStatus().Time; m.isOffline.Load() {
+			health.Time = node.GetStatus().Time
+			if m.isOffline.Load() {
 				health.SyncError = "the WAN is down"
 			}
 			return health
@@ -342,7 +343,8 @@ func (s *store) waitUntilState(timeout time.Duration, isExpected func(standby.St
 	for start := time.Now(); time.Since(start) < timeout; time.Sleep(takeoverTimeout / 8) {
 		for index, m := range s.machines {
 			if p := m.process.Load(); p != nil && !p.isDead.Load() {
-				if states[index] = p.GetState(); isExpected(states[index]) {
+				states[index] = p.GetState()
+				if isExpected(states[index]) {
 					return m
 				}
 			}

@@ -151,11 +151,13 @@ func TestExcludedStandbyWaitsForTheReplaceTimeout(t *testing.T) {
 		time.Sleep(takeoverTimeout)
 		active.kill()
 		time.Sleep(replaceTimeout - time.Minute)
-		if s.requireRefusal(passive, "standby"); s.adoptionCount > 0 {
+		s.requireRefusal(passive, "standby")
+		if s.adoptionCount > 0 {
 			s.Error("the standby has adopted the central state before --replace-timeout")
 		}
 		s.waitUntilState(replaceTimeout, func(state standby.State) bool { return state.Role == standby.Active })
-		if s.requireSales(passive); s.adoptionCount == 0 {
+		s.requireSales(passive)
+		if s.adoptionCount == 0 {
 			s.Error("the excluded standby continues from its own directory")
 		}
 	})

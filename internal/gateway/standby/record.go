@@ -77,7 +77,7 @@ func (m *Machine) loadRecord() (pairing.Record, error) {
 	return record, nil
 }
 
-// filteredDirectory hides the files that belong to one machine from a mirror, which then neither sends nor deletes them.
+// filteredDirectory hides the files of one machine from a mirror, which then neither sends nor deletes them.
 type filteredDirectory struct {
 	vfs.Directory
 	isLocalFile func(name string) bool

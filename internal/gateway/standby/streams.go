@@ -101,7 +101,8 @@ func (m *Machine) makeOffer(ctx context.Context, sent offer) (answer offer, _ *c
 	c, err := m.config.Transport.dialPeer(ctx)
 	if err == nil {
 		stop := context.AfterFunc(ctx, c.close)
-		if err = m.sendOffer(c, sent); err == nil {
+		err = m.sendOffer(c, sent)
+		if err == nil {
 			answer, err = m.receiveOffer(c)
 		}
 		if stop() && err == nil && answer.IsAccepted {

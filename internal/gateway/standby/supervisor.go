@@ -322,7 +322,8 @@ func (s *supervisor) answerOffer(incoming incomingOffer) error {
 	var answer offer
 	err := s.updateMember(func(member *pairing.Member) {
 		answer = s.buildOffer()
-		if answer.IsAccepted = member.AcceptOffer(answer.Rank, incoming.Rank); answer.IsAccepted {
+		answer.IsAccepted = member.AcceptOffer(answer.Rank, incoming.Rank)
+		if answer.IsAccepted {
 			s.closeStream()
 		}
 	})
@@ -376,7 +377,8 @@ func (s *supervisor) startReceiving(c *connection, receiver *mirror.Receiver, an
 	s.startTask(func(ctx context.Context) {
 		defer c.close()
 		_ = c.SetDeadline(time.Now().Add(s.getOfferTimeout())) // The write reports a closed connection.
-		if err = s.sendOffer(c, answer); err == nil {
+		err = s.sendOffer(c, answer)
+		if err == nil {
 			err = s.receiveStream(ctx, c, receiver, &lastFrameTime)
 		}
 	}, func(isCancelled bool) error {

@@ -104,23 +104,29 @@ func (t *Transport) dialPeer(ctx context.Context) (*connection, error) {
 	}
 	c := &connection{Conn: tls.Client(socket, t.tlsConfig)}
 	defer context.AfterFunc(ctx, c.close)()
-	request := &http.Request{
-		Method: http.MethodGet, URL: t.url, Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}},
-	}
-	request.Header.Set("Authorization", "Bearer "+t.adminToken)
-	var response *http.Response
-	if err = request.Write(socket); err == nil { // The peer sends nothing after its reply, so no byte stays buffered.
-		response, err = http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxUpgradeReplyBytes)), request)
-	}
-	if err == nil && response.StatusCode != http.StatusSwitchingProtocols {
-		err = fmt.Errorf("GET %s: status %s; expected this store's other gateway, of 0.7.0 or later, with --peer and "+
-			"the same admin.token", t.url, response.Status)
-	}
-	if err != nil {
+	if err := t.upgradeSocket(socket); err != nil {
 		c.close()
 		return nil, err
 	}
 	return c, nil
+}
+
+func (t *Transport) upgradeSocket(socket net.Conn) error {
+	request := &http.Request{
+		Method: http.MethodGet, URL: t.url, Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}},
+	}
+	request.Header.Set("Authorization", "Bearer "+t.adminToken)
+	if err := request.Write(socket); err != nil {
+		return err
+	}
+	// The peer sends nothing after a reply of 101, so no byte stays buffered. The caller closes the socket after another.
+	reader := bufio.NewReader(io.LimitReader(socket, maxUpgradeReplyBytes))
+	response, err := http.ReadResponse(reader, request) //nolint:bodyclose // Closing the body would read it.
+	if err == nil && response.StatusCode != http.StatusSwitchingProtocols {
+		return fmt.Errorf("GET %s: status %s; expected this store's other gateway, of 0.7.0 or later, with --peer and "+
+			"the same admin.token", t.url, response.Status)
+	}
+	return err
 }
 
 // acceptPeer upgrades the connection of request. If that fails, it returns nil and has replied.

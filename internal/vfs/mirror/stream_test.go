@@ -203,7 +203,7 @@ func TestReceiverAppliesOnlyTheNextBatchOfItsStream(t *testing.T) {
 		"another stream": encodeBatch(2, 0, create), "a later batch": encodeBatch(1, 1, create),
 		"truncated":   encodeBatch(1, 0, create[:len(create)-1]),
 		"parent":      encodeBatch(1, 0, operation{kind: createFile, name: "../a"}.appendTo(create)),
-		"reserved":    encodeBatch(1, 0, operation{kind: renameFile, name: "a", data: []byte(removingMarkName)}.appendTo(create)),
+		"reserved":    encodeBatch(1, 0, operation{kind: renameFile, name: "a", data: []byte(stagedPrefix)}.appendTo(create)),
 		"huge offset": encodeBatch(1, 0, operation{kind: writeFile, name: "a", offset: -1}.appendTo(create)),
 	} {
 		if err := receiver.Apply(content); err == nil || len(disk.CopyFiles()) > 0 {
