@@ -5,7 +5,7 @@
 A standby reconstructs its store from central cells, the lanes' replays and a string in each outbox. Every fact needs its own carrier and merge rule, and each fix has caused new bugs.
 The gateway writes only through `vfs.Directory`, and its directory is crash-consistent. If the standby repeats those writes in order, a takeover is a restart after a power loss.
 
-This entry covers the two parts without a transport: `vfs/mirror` and `gateway/pairing`. No program uses them yet.
+`vfs/mirror` repeats the writes, `gateway/pairing` has the rules, and `gateway/standby` connects both to a disk, a network and timeouts.
 
 ## The mirror
 
@@ -13,7 +13,7 @@ This entry covers the two parts without a transport: `vfs/mirror` and `gateway/p
 |---|---|---|
 | How an operation names its file | Handle ids; the current name | The name. The source follows renames of open files, and the receiver has no state but a sequence number. A write to an unlinked file is not sent. |
 | A lost reply | Repeat the batch, with deduplication; end the stream | End it. A full copy is about 56 MB on a LAN, and one path then serves every failure. |
-| The standby during a new copy | Overwrite its files; two directories and a pointer; staged files and a manifest | The manifest. Overwriting leaves no usable copy while the aggregators may still count on one. A pointer would move every existing directory. |
+| The standby during a new copy | Overwrite its files; two directories and a pointer; staged files and a mark | The mark. Overwriting leaves no usable copy while the aggregators may still count on one. A pointer would move every existing directory. |
 | Copying beside live writes | Stop the gateway; copy twice; interleave | Interleave. All files are created at the stream's start, and each chunk of 256 KiB is read and queued under the lock that orders the writes. One chunk is in flight at a time. |
 | Waiting for the standby | In each `Sync`; once before a reply | Once, in `Flush`. Both disks sync at the same time. |
 | A failed change at the source | End the stream for each | A partial write is mirrored as far as it went, so a full disk needs no new copy. Any other failure ends the stream, since its effect is unknown. |
@@ -51,12 +51,24 @@ One case is known to cost an adoption: an exclusion on a minority of replicas ca
 ## Second reading
 
 A second `Receiver.Close` ran `Recover` again, which deleted the staged files of the next receiver. Its installation then emptied the standby's directory, and reported success. `Close` is now idempotent.
-Two cases are left. A damaged manifest fails every `Recover`, and so every new copy, until it is deleted. A rename that fails but has taken effect leaves open handles under their old names. `pairing` had no finding.
+The first mark was a manifest of the copy's names, and damage to it failed every later copy. Two empty marks replace it: one says "delete every old file", the next "rename every staged one". Neither step needs a list.
+One case is left: a rename that fails but has taken effect leaves open handles under their old names. `pairing` had no finding.
 
-## To connect it
+## Connecting it
 
-- The transport authenticates and encrypts each batch under the pair's key, and carries the offer, its acceptance and a new stream id. With a timeout under 1 s, `Flush` fails within 2 s.
-- `Record` needs a file in the mirrored directory. An upgraded directory starts with its epoch as the term. Only the one that was active may be alone.
-- The saved catalog is outside `vfs.Directory`. The running mark and the log's mark hold creation times, which differ in a copy, so a mirrored directory must not count as a restored one.
-- A standby should look at the newest version before it claims, since a claim makes the other machine claim again.
-- `mirror.Recover` precedes every open.
+| Question | Options | Choice |
+|---|---|---|
+| Transport | Requests with an AEAD for each batch; a second port; TLS inside an HTTP upgrade | The upgrade. `crypto/tls` brings ordering, replay protection and forward secrecy, and no firewall changes. The bundle's certificate alone would not do: the central operator can issue one. |
+| The exclusion | A new request; the announcement that starts every epoch | The announcement. No aggregator changed. My first version never sent it: a connection that had been acked saw no new version. |
+| A slow standby | One timeout; two | 0.45 s while the gateway could continue alone, and otherwise half the takeover timeout. One short timeout would keep an offline pair with a slow disk copying for ever. |
+| Which replies wait | Those that wrote; all | All, for one round trip with the commit count. An excluded machine then answers no stale read, and reports no false `second_gateway`. |
+| A gateway that waits | Close it; keep it open | Open, since it must claim, and serve its catalog and clock. The wait is a downtime. As running time it would close days while their sales were still in the outboxes. |
+| The running mark | Mirror it; keep it local | Local. The standby writes its own at each installation, so a restored backup of either machine still shows. |
+| The heartbeat's log mark | | It waits for the flush too. A mark past the standby's log would make a current copy look like a snapshot. |
+| Damage at the active machine | Position zero; only the commit count zero | The count. A peer of an earlier generation can lack more than the damage took. |
+| When an excluded standby adopts | The central release is 2 hours old; the newest version has not changed for 2 hours | Unchanged. After a WAN outage every release is old, and the standby could adopt between its live peer's announcement and its cells. |
+| Looking before a claim | A new request; claims at growing intervals | Claims. Each makes the live peer claim again, at most twice an hour. |
+| A peer of 0.6.0 | Code that knows it; silence | Silence. An upgraded standby lacks the newest version, so it waits, and the old gateway still reads `role` and `epoch`. |
+
+`TestRandomFaultsLoseNoConfirmedSale` runs two real machines, handlers and transports under `synctest`, with tills that never resend. In 5 of its first 600 seeds, the loser of two simultaneous exclusions asked for the central state as a fenced gateway does. It now sends nothing.
+The first run on real processes found what that test lacks: the HTTP server's limit on header lines also counted the bytes of an upgraded connection.

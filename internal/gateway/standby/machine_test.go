@@ -219,7 +219,9 @@ func (s *store) runRandomFaults(random *rand.Rand) {
 	var snapshots [2]map[string][]byte
 	for range 25 {
 		m := s.machines[random.IntN(2)]
-		switch kind := random.IntN(9); kind {
+		kind := random.IntN(9)
+		s.Logf("%v: fault %d of machine %d", time.Now().Format("04:05.000"), kind, m.index)
+		switch kind {
 		case 0:
 			s.isPartitioned.Store(!s.isPartitioned.Load())
 		case 1:

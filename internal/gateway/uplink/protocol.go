@@ -122,7 +122,7 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		return nil, nil
 	}
 	task := p.followPair()
-	if task == pairing.Wait {
+	if task == pairing.Wait || task == pairing.Exclude && p.isFenced { // The peer has won, and lacks nothing confirmed.
 		return nil, nil
 	}
 	p.detectRebuild()
