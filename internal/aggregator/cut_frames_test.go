@@ -16,7 +16,8 @@ func TestFrameQueueBoundsItsBytesSendersAndBatches(t *testing.T) {
 		t.Fatalf("%d senders and %d dropped frames, expected %d and 3", senderCount, droppedCount, maxFrameCalls)
 	}
 	for batch := q.takeBatch(); len(batch) > 0; batch = q.takeBatch() {
-		if takenCount += len(batch); len(batch) != 2 {
+		takenCount += len(batch)
+		if len(batch) != 2 {
 			t.Fatalf("a batch has %d frames, expected 2", len(batch))
 		}
 	}

@@ -77,7 +77,8 @@ func (h *cutHost) PublishCut(c *cut.Cut, done func(isExact bool)) {
 			return
 		}
 		err := h.data.KeepCut(c)
-		if isExact = err == nil; !isExact {
+		isExact = err == nil
+		if !isExact {
 			h.node.config.Logger.Warn("cannot keep a cut", "shard", c.Shard, "error", err)
 		}
 	}, func() { done(isExact) })

@@ -108,7 +108,8 @@ func (n *Node) ConfirmCatalog(ctx context.Context) bool {
 	for deadline := time.Now().Add(timeout); ; {
 		var joined *round
 		n.rounds.joinRound(func(r *round) {
-			if joined = r; r.confirmed == nil {
+			joined = r
+			if r.confirmed == nil {
 				r.confirmed = make(chan struct{})
 			}
 		})

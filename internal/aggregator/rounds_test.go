@@ -26,7 +26,8 @@ func TestRequestsBeyondTheBurstShareOneRoundForEachTick(t *testing.T) {
 		t.Errorf("the tick starts %+v, expected a round of 2 reads", r)
 	}
 	requestCount = 1
-	if addRead(); len(q.wakeup) != 1 || q.takeRound() == nil {
+	addRead()
+	if len(q.wakeup) != 1 || q.takeRound() == nil {
 		t.Error("the only request waits for a tick")
 	}
 }

@@ -107,7 +107,8 @@ func TestDecodedStatusIsTheSentOneDespiteLossAndReordering(t *testing.T) {
 		}
 		sendStatus()
 		deliverMessage(len(sent) - 1)
-		if sendStatus(); !deliverMessage(len(sent) - 1) {
+		sendStatus()
+		if !deliverMessage(len(sent) - 1) {
 			t.Fatal("the stream has not recovered after one round trip")
 		}
 	})

@@ -108,7 +108,8 @@ func TestDoneFunctionCanStartARead(t *testing.T) {
 			if verdicts[3].Cut != nil {
 				answerCount++
 			}
-			if readCount++; readCount < 5 {
+			readCount++
+			if readCount < 5 {
 				startRead()
 			}
 		})
