@@ -67,6 +67,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Sending every store's version with every answer](decisions/version-list.md)
 - [Replicas share their expiry](decisions/replicas-share-expiry.md)
 - [An estimate comes from one batch](decisions/estimates-from-one-batch.md)
+- [Alerts and reports over ordinary queries](decisions/alerts.md)
 - [The feed recovers by itself, and verifies its tables](decisions/feed-recovery.md)
 
 ### Storage and sums

@@ -39,6 +39,7 @@ const (
 	labelChanged     = "Names, regions and departments. Only labels change"
 	issuerChanged    = "New issuers. Copy each issuer.pem into its aggregator's bundle (no restart is needed)"
 	signInChanged    = "Sign-in. A change of groups also applies to current sessions"
+	recipientChanged = "Destinations of alerts and reports. A change also applies to pending notifications"
 	formatChanged    = "Catalog format. No aggregator can return to an earlier release"
 )
 
@@ -73,6 +74,7 @@ func listChanges(before, after *chain.Catalog) *changeList {
 	c.compareTimeZones()
 	c.compareSettings()
 	c.compareSignIn()
+	c.compareValue(recipientChanged, "notifications", c.before.Notifications, c.after.Notifications)
 	c.compareAggregators()
 	return c
 }

@@ -98,6 +98,7 @@ func listFileValues(catalog *chain.Catalog) fileValues {
 	settings.RevokedSerials, settings.AnalystTokens, settings.SharedTokenRevoked = nil, nil, false
 	settings.EarlierHourlyRetentionDays, settings.FirstRetainedDay, settings.Privacy.EarlierMinShoppers = 0, 0, 0
 	values.addFields("sign_in", catalog.SignIn)
+	values.addFields("notifications", catalog.Notifications)
 	settings.UserSections = chain.UserSections{}
 	values.addFields("", settings)
 	return values

@@ -4,7 +4,7 @@
 // 	protoc        v3.21.12
 // source: user_data.proto
 
-// Sign-outs and store lists. See docs/internals/formats/user-data.md.
+// Sign-outs, store lists and alerts. See docs/internals/formats/user-data.md.
 
 package wire
 
@@ -37,7 +37,9 @@ type UserData struct {
 	// In a request: the sender's digest of each bucket. The reply has one page of the buckets that differ.
 	BucketDigests []uint64 `protobuf:"fixed64,5,rep,packed,name=bucket_digests,json=bucketDigests,proto3" json:"bucket_digests,omitempty"`
 	// The key after which the requested page starts. In a reply, that of the next page, or empty after the last.
-	AfterKey      string `protobuf:"bytes,6,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	AfterKey string `protobuf:"bytes,6,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	// Set in a request for the table of alerts.
+	IsForAlerts   bool `protobuf:"varint,7,opt,name=is_for_alerts,json=isForAlerts,proto3" json:"is_for_alerts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +116,13 @@ func (x *UserData) GetAfterKey() string {
 	return ""
 }
 
+func (x *UserData) GetIsForAlerts() bool {
+	if x != nil {
+		return x.IsForAlerts
+	}
+	return false
+}
+
 type UserEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for a tombstone.
@@ -172,14 +181,15 @@ var File_user_data_proto protoreflect.FileDescriptor
 
 const file_user_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0fuser_data.proto\x12\vstoresum.v1\"\xb7\x02\n" +
+	"\x0fuser_data.proto\x12\vstoresum.v1\"\xdb\x02\n" +
 	"\bUserData\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12<\n" +
 	"\aentries\x18\x02 \x03(\v2\".storesum.v1.UserData.EntriesEntryR\aentries\x12\"\n" +
 	"\rhas_caught_up\x18\x03 \x01(\bR\vhasCaughtUp\x12\x19\n" +
 	"\bis_probe\x18\x04 \x01(\bR\aisProbe\x12%\n" +
 	"\x0ebucket_digests\x18\x05 \x03(\x06R\rbucketDigests\x12\x1b\n" +
-	"\tafter_key\x18\x06 \x01(\tR\bafterKey\x1aR\n" +
+	"\tafter_key\x18\x06 \x01(\tR\bafterKey\x12\"\n" +
+	"\ris_for_alerts\x18\a \x01(\bR\visForAlerts\x1aR\n" +
 	"\fEntriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.storesum.v1.UserEntryR\x05value:\x028\x01\"9\n" +

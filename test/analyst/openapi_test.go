@@ -223,6 +223,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	reply, _ = server.callEndpoint("GET /v1/store-lists?id=list:0", analyst, "", 200)
 	requireSubstrings(t, reply, "Pilot", `"unknown_ids":["list:0"]`)
 	server.callEndpoint("POST /v1/store-lists/delete", analyst, `{`+listID+`}`, 200)
+	server.callAlertEndpoints(analyst)
 	server.callEndpoint("GET /v1/revocations", "", "", 200)
 	server.callEndpoint("GET /v1/sign-in", "", "", 200)
 	server.callEndpoint("POST /v1/admin/gaps/clear", operator, `{"store":"N1",`+dates+`}`, 200)

@@ -77,6 +77,10 @@ func listScopedRequests() map[string][]scopedRequest {
 		"GET /v1/store-lists":             {{"?id=list:0123456789abcdef", "", 200, `"lists":[]`}},
 		"POST /v1/store-lists":            {{"", hiddenList, 400, "not the id"}},
 		"POST /v1/store-lists/delete":     {{"", `{"id":"list:0123456789abcdef"}`, 403, "only its owner"}},
+		"GET /v1/alerts/rules":            {{"", "", 200, `"rules":[]`}},
+		"POST /v1/alerts/rules":           {{"", hiddenRule, 403, outside}},
+		"POST /v1/alerts/rules/delete":    {{"", `{"id":"0123456789abcdef"}`, 404, "no rule"}},
+		"GET /v1/alerts/notifications":    {{"?rule=0123456789abcdef", "", 200, `"notifications":[]`}},
 		"GET /v1/revocations":             {{"", "", 200, `"revoked_serials":[]`}},
 		"GET /v1/sign-in":                 {{"", "", 200, `"is_enabled":false`}},
 		"POST /v1/sign-in/start":          {{"", "{}", 404, "no sign_in"}},
@@ -104,6 +108,7 @@ func TestNoRouteShowsAnotherStore(t *testing.T) {
 	requireSubstrings(t, f.runCommand(1, "cluster add-token eve --store="), `unknown store ""`)
 
 	f.sendRequest(f.AnalystToken, "POST /v1/store-lists", hiddenList, http.StatusOK)
+	f.sendRequest(f.AnalystToken, "POST /v1/alerts/rules", hiddenRule, http.StatusOK)
 	requests := listScopedRequests()
 	for _, pattern := range server.ListPatterns() {
 		if requests[pattern] == nil {

@@ -267,6 +267,61 @@ paths:
         "404": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
+  /v1/alerts/rules:
+    get:
+      operationId: listRules
+      summary: Get the caller's alerts and scheduled reports, or everybody's as the operator
+      responses:
+        "200":
+          description: The rules by name, and the destinations that the chain file allows.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RuleList"}}}
+        "401": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+    post:
+      operationId: saveRule
+      summary: Save an immutable alert or scheduled report
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}
+      responses:
+        "200":
+          description: A majority has saved it. Repeating the request is harmless.
+          content: {application/json: {schema: {type: object}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/alerts/rules/delete:
+    post:
+      operationId: deleteRule
+      summary: Delete a rule and cancel its pending deliveries, as its owner or the operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+      responses:
+        "200":
+          description: A majority has saved the deletion.
+          content: {application/json: {schema: {type: object}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/alerts/notifications:
+    get:
+      operationId: listNotifications
+      summary: Get up to 50 of the caller's notifications, or of everybody's as the operator
+      parameters:
+        - {name: rule, in: query, description: Only those of the rule with this id, schema: {type: string}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page, schema: {type: string}}
+      responses:
+        "200":
+          description: The newest first, without those of stores that the caller may no longer see.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NotificationList"}}}
+        "401": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /v1/revocations:
     get:
       operationId: getRevocations
@@ -1273,6 +1328,85 @@ components:
               is_own: {type: boolean}
         unknown_ids: {type: array, items: {type: string}, description: Requested ids that are neither saved nor deleted.}
         owner_key: {type: string, description: Identifies the caller as an owner.}
+    Rule:
+      type: object
+      required: [id, name, kind]
+      properties:
+        id: {type: string, pattern: "^[A-Za-z0-9-]{16,64}$", description: Chosen at random by the caller.}
+        name: {type: string}
+        kind: {type: string, enum: [threshold, dark, deviation, report]}
+        query: {$ref: "#/components/schemas/Query"}
+        column: {type: string, description: The column that a threshold tests.}
+        above: {type: integer, format: int64}
+        below: {type: integer, format: int64}
+        dark_hours: {type: integer, maximum: 168, description: The default is 2.}
+        deadline_hours: {type: integer, maximum: 168, description: The default is 12.}
+        emails: {type: array, items: {type: string}}
+        webhooks: {type: array, items: {type: string}, description: Ids from the chain file.}
+        owner: {type: string, readOnly: true}
+        state: {type: string, enum: [active, paused, ended], readOnly: true}
+        problem: {type: string, readOnly: true, description: "Why it is not active, or cannot be evaluated."}
+    RuleList:
+      type: object
+      required: [rules, allowed_emails, allowed_webhooks]
+      properties:
+        rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+        allowed_emails: {type: array, items: {type: string}, description: "Addresses, and domains as @example.com."}
+        allowed_webhooks: {type: array, items: {type: string}}
+    NotificationList:
+      type: object
+      required: [notifications]
+      properties:
+        notifications: {type: array, items: {$ref: "#/components/schemas/Notification"}}
+        next_cursor: {type: string}
+    Notification:
+      type: object
+      description: Also the body of a webhook, which has no deliveries.
+      required: [id, rule_id, rule_name, kind, time, from, to, summary]
+      properties:
+        id: {type: string, description: The same in each repeat.}
+        rule_id: {type: string}
+        rule_name: {type: string}
+        kind: {type: string, enum: [threshold, dark, deviation, report]}
+        time: {type: string, format: date-time}
+        from: {$ref: "#/components/schemas/Date"}
+        to: {$ref: "#/components/schemas/Date"}
+        summary: {type: string}
+        finding_count: {type: integer}
+        findings:
+          type: array
+          description: The first 50 of finding_count.
+          items:
+            type: object
+            required: [text]
+            properties:
+              labels: {type: object, additionalProperties: {type: string}, description: An id for each dimension.}
+              value:
+                type: integer
+                format: int64
+                description: A threshold's column, a region's dark stores, or a deviation's baskets.
+              expected: {type: integer, format: int64, description: The estimate of those baskets.}
+              text: {type: string}
+        caveats: {type: array, items: {type: string}}
+        deliveries:
+          type: array
+          items:
+            type: object
+            required: [state]
+            properties:
+              email: {type: string}
+              webhook: {type: string}
+              state: {type: string, enum: [pending, sent, failed, cancelled]}
+              attempt_count: {type: integer}
+              attempt_time: {type: string, format: date-time}
+              error: {type: string}
+        workbook:
+          type: object
+          description: Only in the webhook of a report.
+          required: [name, content]
+          properties:
+            name: {type: string}
+            content: {type: string, format: byte}
     Revocations:
       type: object
       required: [chain_revision, revoked_serials]

@@ -48,6 +48,8 @@ type Authenticator struct {
 	GetRevocations func() *bundle.Revocations
 	// CheckCatalogComplete, if set, returns a refusal while the catalog lacks something that answers depend on.
 	CheckCatalogComplete func() error
+	// OnSignIn, if set, gets each token of a user when it is first verified, also if it is then refused.
+	OnSignIn func(*signin.Identity)
 
 	index atomic.Pointer[tokenIndex]
 }
@@ -70,22 +72,39 @@ var (
 // Authenticate returns a refusal unless token is valid now. If it knows the holder, it returns her even then.
 func (a *Authenticator) Authenticate(ctx context.Context, token string) (*Principal, error) {
 	principal, err := a.findPrincipal(ctx, token)
-	switch {
-	case err != nil:
-	case principal.denial != nil:
-		err = principal.denial
-	case principal.HasExpired(time.Now()):
-		err = refusal.New(refusal.Unauthorized, "the token expired at %s", principal.Expires.UTC().Format(time.RFC3339))
-	case principal.User != nil:
-		err = a.checkUser(principal)
+	if err != nil {
+		return principal, err
 	}
-	return principal, err
+	return principal, a.checkPrincipal(principal)
+}
+
+func (a *Authenticator) checkPrincipal(principal *Principal) error {
+	switch {
+	case principal.denial != nil:
+		return principal.denial
+	case principal.HasExpired(time.Now()):
+		return refusal.New(refusal.Unauthorized, "the token expired at %s", principal.Expires.UTC().Format(time.RFC3339))
+	case principal.User != nil:
+		return a.checkUser(principal)
+	}
+	return nil
 }
 
 func (a *Authenticator) findPrincipal(ctx context.Context, token string) (*Principal, error) {
 	if token == "" {
 		return nil, errUnknownToken
 	}
+	index, digest := a.getIndex(), chain.HashToken(token)
+	if principal := index.principals[digest]; principal != nil {
+		return principal, nil
+	}
+	if isJWT := strings.Contains(token, "."); !isJWT || index.catalog.SignIn == nil {
+		return nil, errUnknownToken
+	}
+	return a.findUser(ctx, index, token, digest)
+}
+
+func (a *Authenticator) getIndex() *tokenIndex {
 	index, catalog := a.index.Load(), a.GetCatalog()
 	revocations := &noRevocations
 	if a.GetRevocations != nil {
@@ -95,14 +114,7 @@ func (a *Authenticator) findPrincipal(ctx context.Context, token string) (*Princ
 		index = a.buildIndex(catalog, revocations)
 		a.index.Store(index)
 	}
-	digest := chain.HashToken(token)
-	if principal := index.principals[digest]; principal != nil {
-		return principal, nil
-	}
-	if isJWT := strings.Contains(token, "."); !isJWT || catalog.SignIn == nil {
-		return nil, errUnknownToken
-	}
-	return a.findUser(ctx, index, token, digest)
+	return index
 }
 
 // CheckAvailable returns a refusal while a loss has left it unknown what principal may see.

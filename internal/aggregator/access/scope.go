@@ -106,6 +106,14 @@ func (s *Scope) HasStoreID(id string) bool {
 // HasStore is HasStoreID for a store of any revision.
 func (s *Scope) HasStore(store *chain.Store) bool { return s.HasStoreID(store.ID) }
 
+// ListStoreIDs returns the ids of the visible stores, or nil for the whole chain. The caller must not modify them.
+func (s *Scope) ListStoreIDs() []string {
+	if s.IsWholeChain() {
+		return nil
+	}
+	return s.directory.GetStoreIDs()
+}
+
 // RestrictContext returns the context for the scope's queries, whose answers then depend on no other store.
 func (s *Scope) RestrictContext(ctx context.Context) context.Context {
 	if s.IsWholeChain() {

@@ -36,6 +36,9 @@ func (a *Authenticator) findUser(ctx context.Context, index *tokenIndex, token, 
 		return nil, err
 	}
 	principal = newUserPrincipal(index, identity)
+	if a.OnSignIn != nil {
+		a.OnSignIn(identity)
+	}
 	// Only members of the chain's groups get entries, which bounds the table.
 	if identity.Name != identity.Subject && len(identity.Groups) > 0 {
 		digests := digestNames(index.catalog, identity.Name, principal.Name)
@@ -44,18 +47,23 @@ func (a *Authenticator) findUser(ctx context.Context, index *tokenIndex, token, 
 			return principal, err
 		}
 	}
-	groupsKey := fmt.Sprintf("%q", identity.Groups)
-
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.principals == nil || len(cache.principals) >= maxCachedUsers {
-		cache.principals, cache.scopes = map[string]*Principal{}, map[string]func() *Scope{}
-	}
-	if cache.scopes[groupsKey] == nil {
-		cache.scopes[groupsKey] = principal.GetScope
-	}
-	principal.GetScope, cache.principals[digest] = cache.scopes[groupsKey], principal
+	cache.shareScope(principal)
+	cache.principals[digest] = principal
 	return principal, nil
+}
+
+// shareScope gives principal the scope of earlier users with the same groups. It needs c.mutex.
+func (c *userCache) shareScope(principal *Principal) {
+	if c.principals == nil || max(len(c.principals), len(c.scopes)) >= maxCachedUsers {
+		c.principals, c.scopes = map[string]*Principal{}, map[string]func() *Scope{}
+	}
+	groupsKey := fmt.Sprintf("%q", principal.User.Groups)
+	if c.scopes[groupsKey] == nil {
+		c.scopes[groupsKey] = principal.GetScope
+	}
+	principal.GetScope = c.scopes[groupsKey]
 }
 
 // newUserPrincipal leaves GetScope nil for a user without a group, since an empty grant is the whole chain.
@@ -103,8 +111,15 @@ func digestNames(catalog *chain.Catalog, names ...string) (digests []string) {
 }
 
 func newRevokedUserError(identity *signin.Identity) error {
-	return refusal.New(refusal.Unauthorized, "the operator has revoked the sign-in of user %q", identity.Name)
+	return revokedUserError{
+		refusal.New(refusal.Unauthorized, "the operator has revoked the sign-in of user %q", identity.Name),
+	}
 }
+
+// revokedUserError is the refusal of a token that is certain to be a revoked user's.
+type revokedUserError struct{ error }
+
+func (e revokedUserError) Unwrap() error { return e.error }
 
 var errPossiblyRevoked = refusal.New(refusal.Unauthorized,
 	"the token is older than the revocation of a user whose subjects are unknown; sign in again, or get a new token")

@@ -53,8 +53,7 @@ func (h *handler) readForBackup(ctx context.Context, request *wire.BackupRequest
 	case len(request.Shards) > 0:
 		err = addVersions(ctx, node, request, response)
 	case request.ReadsUserData:
-		isCurrent := h.StoreLists.Table.ConfirmCurrent() == nil
-		response.UserData = &wire.UserData{Entries: h.StoreLists.Table.GetEntries(), HasCaughtUp: isCurrent}
+		response.UserData = h.StoreLists.Table.ReadForBackup()
 	default:
 		response.Deltas, err = readVisibleDeltas(node, catalog, request.Fetches)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/access"
+	"github.com/storesum/storesum/internal/aggregator/alert"
 	"github.com/storesum/storesum/internal/aggregator/audit"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/changes"
@@ -57,6 +58,7 @@ type Config struct {
 	Fleet      *fleet.Service
 	Register   *register.Register
 	StoreLists *storelist.Service
+	Alerts     *alert.Service
 	// GetStatus returns the body of GET /v1/status.
 	GetStatus func() any
 	// IsSlow selects the responses with model.SlowHeader.
@@ -133,6 +135,10 @@ func (h *handler) listRoutes() []route {
 		{"GET /v1/store-lists", permitAnalyst, h.admitRequests(h.serveStoreLists)},
 		{"POST /v1/store-lists", permitAnalyst, h.admitRequests(h.saveStoreList)},
 		{"POST /v1/store-lists/delete", permitAnalyst, h.admitRequests(h.deleteStoreList)},
+		{"GET /v1/alerts/rules", permitAnalyst, h.admitRequests(h.serveRules)},
+		{"POST /v1/alerts/rules", permitAnalyst, h.admitRequests(h.saveRule)},
+		{"POST /v1/alerts/rules/delete", permitAnalyst, h.admitRequests(h.deleteRule)},
+		{"GET /v1/alerts/notifications", permitAnalyst, h.admitRequests(h.serveNotifications)},
 		{"GET " + catalogapi.RevocationsPath, permitAnyone, h.serveRevocations},
 		{"GET /v1/sign-in", permitAnyone, h.serveSignInStatus},
 		{"POST /v1/sign-in/start", permitAnyone, h.startSignIn},

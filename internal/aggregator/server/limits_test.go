@@ -27,6 +27,7 @@ func TestEachBodyIsReadAtItsLimitAndRefusedPastIt(t *testing.T) {
 		"POST /v1/estimates/stock-outs": maxQueryBytes, "POST /v1/estimates/hourly-sales": maxQueryBytes,
 		"POST /v1/sign-in/start": maxSignInBytes, "POST /v1/sign-in/finish": maxSignInBytes,
 		"POST /v1/store-lists": maxQueryBytes, "POST /v1/store-lists/delete": maxQueryBytes,
+		"POST /v1/alerts/rules": maxQueryBytes, "POST /v1/alerts/rules/delete": maxQueryBytes,
 		"POST /v1/admin/backup": maxBackupRequestBytes, "POST /v1/explain": maxQueryBytes,
 		"PUT /v1/admin/record": chain.MaxCatalogBytes, "POST /v1/admin/record/offer": chain.MaxCatalogBytes,
 		"POST /v1/admin/record/recover": chain.MaxCatalogBytes, "POST /v1/changes": changes.MaxCursorBytes,

@@ -37,7 +37,7 @@ func (s *Service) RecordAliases(nameDigestsBySubject map[string][]string) error 
 	var missingKeys []string
 	for subject, digests := range nameDigestsBySubject {
 		for _, digest := range digests {
-			if key := formatAliasKey(subject, digest); s.table.GetEntries()[key] == nil {
+			if key := formatAliasKey(subject, digest); s.table.GetEntry(key) == nil {
 				missingKeys = append(missingKeys, key)
 			}
 		}
@@ -60,7 +60,7 @@ func (s *Service) HasAlias(subject string, nameDigests []string) (bool, error) {
 		return false, nil
 	}
 	err := s.table.ConfirmRecent()
-	isAlias := func(digest string) bool { return s.table.GetEntries()[formatAliasKey(subject, digest)] != nil }
+	isAlias := func(digest string) bool { return s.table.GetEntry(formatAliasKey(subject, digest)) != nil }
 	if slices.ContainsFunc(nameDigests, isAlias) {
 		return true, nil
 	}

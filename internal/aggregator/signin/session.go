@@ -55,7 +55,7 @@ func (s *Service) SignOut(identity *Identity) error {
 // CheckSession returns a refusal if the session has been signed out, or if this aggregator cannot know that.
 func (s *Service) CheckSession(sessionID string) error {
 	err := s.table.ConfirmRecent()
-	if s.table.GetEntries()[signOutPrefix+sessionID] != nil {
+	if s.table.GetEntry(signOutPrefix+sessionID) != nil {
 		return refusal.New(refusal.Unauthorized, "the session has been signed out")
 	}
 	return err

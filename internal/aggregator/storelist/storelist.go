@@ -79,7 +79,7 @@ func getOwnerKey(principal *access.Principal) string {
 
 // findList returns nil unless this replica has a list with id.
 func (s *Service) findList(id string) *savedList {
-	entry := s.Table.GetEntries()[id]
+	entry := s.Table.GetEntry(id)
 	if cached, found := s.decoded.Load(id); found && cached.(*savedList).entry == entry {
 		return cached.(*savedList)
 	}
@@ -182,7 +182,7 @@ func (s *Service) DeleteList(principal *access.Principal, id string) error {
 	if err := s.Table.ConfirmCurrent(); err != nil {
 		return err
 	}
-	if !idPattern.MatchString(id) || s.Table.GetEntries()[id] == nil {
+	if !idPattern.MatchString(id) || s.Table.GetEntry(id) == nil {
 		return refusal.New(refusal.NotFound, "no store list has the id %.80q", id)
 	}
 	if list := s.findList(id); list != nil && list.OwnerKey != getOwnerKey(principal) && !principal.IsOperator() {

@@ -10,43 +10,35 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/storesum/storesum/internal/wire"
 )
 
 const (
-	bucketCount = 512
 	// A page takes no further entry after pageBytes.
 	pageBytes = 64 << 10
 	// pageTimeout lets the largest list cross a link of 1 Mbit/s.
 	pageTimeout = 30 * time.Second
 )
 
-func getBucket(key string) uint64 { return xxh3.HashString(key) % bucketCount }
-
-func computeBucketDigests(entries Entries) []uint64 {
-	digests := make([]uint64, bucketCount)
-	for key, entry := range entries {
-		digests[getBucket(key)] += hashEntry(key, entry)
-	}
-	return digests
-}
-
 // buildPage returns the reply to a request that has bucketCount digests.
 func (s *tableState) buildPage(request *wire.UserData) *wire.UserData {
-	page, digests := &wire.UserData{Digest: s.Digest, HasCaughtUp: s.HasCaughtUp, Entries: Entries{}}, s.getBucketDigests()
-	keys := slices.DeleteFunc(slices.Collect(maps.Keys(s.Entries)), func(key string) bool {
-		return key <= request.AfterKey || digests[getBucket(key)] == request.BucketDigests[getBucket(key)]
-	})
-	slices.Sort(keys)
-	byteCount := 0
-	for index, key := range keys {
+	page, keys := &wire.UserData{Digest: s.digest, HasCaughtUp: s.hasCaughtUp, Entries: Entries{}}, s.getSortedKeys()
+	start, found := slices.BinarySearch(keys, request.AfterKey)
+	if found {
+		start++
+	}
+	byteCount, lastKey := 0, ""
+	for _, key := range keys[start:] {
+		index := getBucket(key)
+		if s.buckets[index].digest == request.BucketDigests[index] {
+			continue
+		}
 		if byteCount >= pageBytes {
-			page.AfterKey = keys[index-1]
+			page.AfterKey = lastKey
 			break
 		}
-		page.Entries[key], byteCount = s.Entries[key], byteCount+len(key)+len(s.Entries[key].Value)
+		entry := s.buckets[index].entries[key]
+		page.Entries[key], byteCount, lastKey = entry, byteCount+len(key)+len(entry.Value), key
 	}
 	return page
 }
@@ -96,8 +88,9 @@ func (t *Table) fetchDifference(peerID string) (hasCaughtUp bool, err error) {
 	for hasCaughtUp = true; ; {
 		ctx, cancel := context.WithTimeout(t.lifetime, pageTimeout)
 		var page *wire.UserData
-		page, err = t.node.ExchangeUserData(ctx, peerID,
-			&wire.UserData{Digest: state.Digest, BucketDigests: state.getBucketDigests(), AfterKey: afterKey})
+		page, err = t.node.ExchangeUserData(ctx, peerID, &wire.UserData{
+			Digest: state.digest, BucketDigests: state.listBucketDigests(), AfterKey: afterKey, IsForAlerts: t.isForAlerts,
+		})
 		cancel()
 		maps.Copy(fetched, page.GetEntries())
 		hasCaughtUp = hasCaughtUp && page.GetHasCaughtUp() // The peer can restart between two pages.
@@ -117,7 +110,7 @@ func (t *Table) readFromPeer(peerID string, request *wire.UserData) (hasCaughtUp
 	if err != nil {
 		return false, err
 	}
-	if !reply.IsProbe || reply.Digest == request.Digest || reply.Digest == t.state.Load().Digest {
+	if !reply.IsProbe || reply.Digest == request.Digest || reply.Digest == t.state.Load().digest {
 		t.mergeEntries(reply.Entries, false)
 		return reply.HasCaughtUp, nil
 	}

@@ -60,7 +60,7 @@ func (t *Table) Run(ctx context.Context) {
 		t.retrySave()
 		t.startRefresh() // The next round retries after a failure.
 		interval := idleInterval
-		if !t.state.Load().HasCaughtUp {
+		if !t.state.Load().hasCaughtUp {
 			interval = catchUpInterval
 		}
 		select {
@@ -101,7 +101,8 @@ func hasReadEveryWrite(voterCount, readCount, caughtUpCount int) bool {
 // replica has entries on its disk.
 func (t *Table) exchangeEntries(entries Entries, isSaved bool) error {
 	start, catalog, state, ownID := time.Now(), t.node.GetCatalog(), t.state.Load(), t.node.GetID()
-	voters, request := listVoters(catalog), &wire.UserData{Digest: state.Digest, Entries: entries, IsProbe: true}
+	voters := listVoters(catalog)
+	request := &wire.UserData{Digest: state.digest, Entries: entries, IsProbe: true, IsForAlerts: t.isForAlerts}
 	votes, pendingCount := make(chan vote, len(catalog.Aggregators)), 0
 	for _, peer := range catalog.Aggregators {
 		if peer.ID == ownID || peer.Lost {
@@ -110,20 +111,20 @@ func (t *Table) exchangeEntries(entries Entries, isSaved bool) error {
 		pendingCount++
 		go func() {
 			hasCaughtUp, err := t.readFromPeer(peer.ID, request)
-			votes <- vote{err == nil && voters[peer.ID] && (hasCaughtUp || !state.HasCaughtUp), hasCaughtUp}
+			votes <- vote{err == nil && voters[peer.ID] && (hasCaughtUp || !state.hasCaughtUp), hasCaughtUp}
 		}()
 	}
 	missingCount, readCount, caughtUpCount := len(voters)/2+1, 0, 0
 	if voters[ownID] {
 		readCount++
-		if isSaved && (state.HasCaughtUp || missingCount == len(voters)) {
+		if isSaved && (state.hasCaughtUp || missingCount == len(voters)) {
 			missingCount--
 		}
 	}
-	for missingCount > 0 || !state.HasCaughtUp && !hasReadEveryWrite(len(voters), readCount, caughtUpCount) {
+	for missingCount > 0 || !state.hasCaughtUp && !hasReadEveryWrite(len(voters), readCount, caughtUpCount) {
 		if pendingCount == 0 {
 			return refusal.New(refusal.Unavailable,
-				"aggregator %s reaches no majority for sign-outs and store lists; ask another one", ownID)
+				"aggregator %s reaches no majority for %s; ask another one", ownID, t.describeContent())
 		}
 		pendingCount--
 		if v := <-votes; v.isCounted {

@@ -1,36 +1,33 @@
 // Package userdata replicates what analysts write, which the operator's signed catalog cannot hold. Its table is a
-// CRDT: a key gets a value once, and may later get a tombstone. Every aggregator holds all of it.
+// CRDT: of two values of a key the greater one wins, and a tombstone wins over both. Every aggregator holds all of it.
 package userdata
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
+	"iter"
 	"log/slog"
 	"maps"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/singleflight"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 const (
-	directoryName                 = "user-data"
-	fileName                      = "entries"
-	fileFormat    encoding.Format = "SSUSERS\x01"
+	directoryName      = "user-data"
+	alertDirectoryName = "alerts"
+	// alertBackupPrefix precedes the keys of the table of alerts in a backup, which holds both tables as one.
+	alertBackupPrefix = "alerts/"
 )
 
 // Entries maps keys to entries. An entry is immutable.
@@ -46,14 +43,18 @@ type Node interface {
 
 // Table is one aggregator's replica. Its methods are safe for concurrent use.
 type Table struct {
-	node      Node
-	directory *vfs.LockedDirectory
-	// state is immutable. It can be ahead of a full disk, which reads allow: a restart catches up like an empty disk.
-	// mutex orders its replacements, and guards savedDigest and isClosed.
-	state       atomic.Pointer[tableState]
-	mutex       sync.Mutex
-	savedDigest uint64
-	isClosed    bool
+	// Alerts is a second table, which is nil in itself. It is large and changes often, and apart it cannot delay the
+	// check of a session. Its user calls its Run.
+	Alerts *Table
+
+	node        Node
+	isForAlerts bool
+	// state can be ahead of a full disk, which reads allow: a restart catches up like an empty disk. mutex orders its
+	// replacements, and guards files and isClosed.
+	state    atomic.Pointer[tableState]
+	mutex    sync.Mutex
+	files    tableFiles
+	isClosed bool
 	// confirmTime is the start of an exchange that reached a majority.
 	confirmTime atomic.Pointer[time.Time]
 	refresh     singleflight.Group
@@ -63,113 +64,120 @@ type Table struct {
 	cancel   context.CancelFunc
 }
 
-type tableState struct {
-	*wire.UserData
-	getBucketDigests func() []uint64
-}
-
-func (t *Table) setState(state *wire.UserData) {
-	t.state.Store(&tableState{state, sync.OnceValue(func() []uint64 { return computeBucketDigests(state.Entries) })})
-}
-
 // Open returns the table in an aggregator's dataDirectory.
 func Open(node Node, dataDirectory string, logger *slog.Logger) (*Table, error) {
-	directory, err := vfs.Lock(filepath.Join(dataDirectory, directoryName))
+	t, err := openDirectory(node, filepath.Join(dataDirectory, directoryName), logger)
 	if err != nil {
 		return nil, err
 	}
-	t, saved := &Table{node: node, directory: directory}, &wire.UserData{}
-	content, err := vfs.ReadChecksummed(directory, fileName, fileFormat)
-	switch {
-	case err == nil:
-		err = proto.Unmarshal(content, saved)
-	case errors.Is(err, encoding.ErrDamaged):
-		logger.Warn("cannot read the sign-outs and store lists; the peers supply them again", "error", err)
-		err = nil
+	t.Alerts, err = openDirectory(node, filepath.Join(dataDirectory, directoryName, alertDirectoryName), logger)
+	if err != nil {
+		return nil, errors.Join(err, t.Close())
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	t.Alerts.isForAlerts = true
+	return t, nil
+}
+
+// openDirectory returns a replica that has not caught up, since the disk may be an old copy.
+func openDirectory(node Node, path string, logger *slog.Logger) (*Table, error) {
+	directory, err := vfs.Lock(path)
+	if err != nil {
+		return nil, err
+	}
+	t := &Table{node: node, files: tableFiles{directory: directory}}
+	state, err := t.files.loadState(logger)
+	if err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
-	saved.HasCaughtUp = false // The disk may be an old copy.
-	t.setState(saved)
-	t.savedDigest = saved.Digest
+	t.state.Store(state)
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.confirmTime.Store(new(time.Time))
 	return t, nil
 }
 
-// Restore merges the entries of a backup into the table of a stopped aggregator. The replica may lack later writes, so
+// ReadForBackup returns the entries of both tables. HasCaughtUp is set if they have every earlier write.
+func (t *Table) ReadForBackup() *wire.UserData {
+	isCurrent := errors.Join(t.ConfirmCurrent(), t.Alerts.ConfirmCurrent()) == nil
+	entries := maps.Clone(t.GetEntries())
+	for key, entry := range t.Alerts.IterateEntries() {
+		entries[alertBackupPrefix+key] = entry
+	}
+	return &wire.UserData{Entries: entries, HasCaughtUp: isCurrent}
+}
+
+// Restore merges the entries of a backup into the tables of a stopped aggregator. The replica may lack later writes, so
 // it has to catch up like an empty one.
 func Restore(dataDirectory string, entries Entries) error {
 	t, err := Open(nil, dataDirectory, slog.Default())
 	if err != nil {
 		return err
 	}
-	return errors.Join(t.saveState(Merge(t.GetEntries(), entries)), t.Close())
+	alertEntries, otherEntries := Entries{}, Entries{}
+	for key, entry := range entries {
+		if alertKey, isAlert := strings.CutPrefix(key, alertBackupPrefix); isAlert {
+			alertEntries[alertKey] = entry
+		} else {
+			otherEntries[key] = entry
+		}
+	}
+	return errors.Join(
+		t.saveIfChanged(t.state.Load().join(otherEntries)),
+		t.Alerts.saveIfChanged(t.Alerts.state.Load().join(alertEntries)), t.Close())
 }
 
 // Close releases the directory.
-func (t *Table) Close() error {
+func (t *Table) Close() (err error) {
+	if t.Alerts != nil {
+		err = t.Alerts.Close()
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isClosed = true
 	t.cancel()
-	return t.directory.Close()
+	return errors.Join(err, t.files.directory.Close())
 }
 
-// GetEntries returns this replica's entries. The caller must not modify them.
-func (t *Table) GetEntries() Entries { return t.state.Load().Entries }
+func (t *Table) describeContent() string {
+	if t.isForAlerts {
+		return "alerts"
+	}
+	return "sign-outs and store lists"
+}
+
+// GetEntry returns this replica's entry for key, or nil.
+func (t *Table) GetEntry(key string) *wire.UserEntry {
+	return t.state.Load().buckets[getBucket(key)].entries[key]
+}
+
+// GetEntries returns this replica's entries, which it copies after each write. The caller must not modify them.
+func (t *Table) GetEntries() Entries { return t.state.Load().getEntries() }
+
+// IterateEntries yields the entries that this replica has at the call.
+func (t *Table) IterateEntries() iter.Seq2[string, *wire.UserEntry] {
+	return t.state.Load().iterateEntries
+}
+
+// GetDigest returns a number that changes with the entries.
+func (t *Table) GetDigest() uint64 { return t.state.Load().digest }
 
 // HandleExchange saves the entries of a peer's request.
 func (t *Table) HandleExchange(request *wire.UserData) (*wire.UserData, error) {
+	if request.IsForAlerts && !t.isForAlerts {
+		return t.Alerts.HandleExchange(request)
+	}
 	if err := t.saveEntries(request.Entries); err != nil {
 		return nil, err
 	}
 	state := t.state.Load()
+	reply := &wire.UserData{Digest: state.digest, HasCaughtUp: state.hasCaughtUp, IsProbe: request.IsProbe}
 	switch {
-	case request.IsProbe || state.Digest == request.Digest:
-		return &wire.UserData{Digest: state.Digest, HasCaughtUp: state.HasCaughtUp, IsProbe: request.IsProbe}, nil
+	case request.IsProbe || state.digest == request.Digest:
 	case len(request.BucketDigests) == bucketCount:
-		return state.buildPage(request), nil
+		reply = state.buildPage(request)
+	default:
+		reply.Entries = state.getEntries()
 	}
-	return state.UserData, nil
-}
-
-// replacesEntry is a total order, in which a tombstone follows every value. held may be nil.
-func replacesEntry(offered, held *wire.UserEntry) bool {
-	if held == nil {
-		return true
-	}
-	if isTombstone := len(offered.Value) == 0; isTombstone != (len(held.Value) == 0) {
-		return isTombstone
-	}
-	return cmp.Or(bytes.Compare(offered.Value, held.Value), cmp.Compare(offered.Expiry, held.Expiry)) > 0
-}
-
-// Merge returns the join of held and offered with its digest, without expired entries.
-func Merge(held, offered Entries) *wire.UserData {
-	next, now := &wire.UserData{Entries: Entries{}}, time.Now().Unix()
-	maps.Copy(next.Entries, held)
-	for key, entry := range offered {
-		if replacesEntry(entry, next.Entries[key]) {
-			next.Entries[key] = entry
-		}
-	}
-	for key, entry := range next.Entries {
-		if entry.Expiry != 0 && entry.Expiry < now {
-			delete(next.Entries, key)
-		} else {
-			next.Digest += hashEntry(key, entry)
-		}
-	}
-	return next
-}
-
-func hashEntry(key string, entry *wire.UserEntry) uint64 {
-	var hasher xxh3.Hasher
-	_, _ = fmt.Fprintf(&hasher, "%s %d ", key, entry.Expiry) // A hasher takes every write.
-	_, _ = hasher.Write(entry.Value)
-	return hasher.Sum64()
+	return reply, nil
 }
 
 // saveEntries applies a write, if it can save it. So each entry that any replica has is on some disk.
@@ -179,63 +187,41 @@ func (t *Table) saveEntries(written Entries) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	next := t.buildNextState(written)
-	if err := t.saveIfChanged(next); err != nil {
+	next, changed := t.state.Load().join(written)
+	if err := t.saveIfChanged(next, changed); err != nil {
 		return refusal.New(refusal.Unavailable, "aggregator %s cannot save its user data: %v", t.node.GetID(), err)
 	}
-	t.setState(next)
+	t.state.Store(next)
 	return nil
 }
 
 // mergeEntries makes the entries of a peer readable, also if the disk is full.
 func (t *Table) mergeEntries(offered Entries, hasCaughtUp bool) {
-	if len(offered) == 0 && (!hasCaughtUp || t.state.Load().HasCaughtUp) { // Expired entries wait for the next write.
+	if len(offered) == 0 && (!hasCaughtUp || t.state.Load().hasCaughtUp) { // Expired entries wait for the next write.
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	next := t.buildNextState(offered)
-	next.HasCaughtUp = next.HasCaughtUp || hasCaughtUp
-	_ = t.saveIfChanged(next) // Run tries again.
-	t.setState(next)
-}
-
-// buildNextState needs t.mutex.
-func (t *Table) buildNextState(offered Entries) *wire.UserData {
-	previous := t.state.Load()
-	next := Merge(previous.Entries, offered)
-	next.HasCaughtUp = previous.HasCaughtUp
-	return next
+	next, changed := t.state.Load().join(offered)
+	next.hasCaughtUp = next.hasCaughtUp || hasCaughtUp
+	maps.Copy(t.files.recent, changed)
+	_ = t.saveIfChanged(next, nil) // Run tries again.
+	t.state.Store(next)
 }
 
 func (t *Table) retrySave() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_ = t.saveIfChanged(t.state.Load().UserData) // The next call tries again.
+	_ = t.saveIfChanged(t.state.Load(), nil) // The next call tries again.
 }
 
 // saveIfChanged needs t.mutex.
-func (t *Table) saveIfChanged(state *wire.UserData) error {
-	if state.Digest == t.savedDigest {
+func (t *Table) saveIfChanged(state *tableState, changed Entries) error {
+	switch {
+	case state.digest == t.files.savedDigest:
 		return nil
-	}
-	err := t.saveState(state)
-	if err == nil {
-		t.savedDigest = state.Digest
-	}
-	return err
-}
-
-func (t *Table) saveState(state *wire.UserData) error {
-	if t.isClosed {
+	case t.isClosed:
 		return fs.ErrClosed
 	}
-	content, err := proto.Marshal(state)
-	if err != nil {
-		return err
-	}
-	if err := vfs.WriteChecksummed(t.directory, fileName, fileFormat, content); err != nil {
-		return err
-	}
-	return t.directory.Sync()
+	return t.files.saveState(state, changed)
 }

@@ -95,7 +95,7 @@ func (c *compiler) compileSettings() {
 	if 0 < previousRetentionDays && previousRetentionDays < catalog.HourlyRetentionDays {
 		catalog.FirstRetainedDay = max(catalog.FirstRetainedDay, cell.GetDay(c.now.UTC())-cell.Day(previousRetentionDays))
 	}
-	catalog.LateWindowHours, catalog.SignIn = file.LateWindowHours, file.SignIn
+	catalog.LateWindowHours, catalog.SignIn, catalog.Notifications = file.LateWindowHours, file.SignIn, file.Notifications
 	catalog.Currency, catalog.CurrencyDecimals = strings.ToUpper(file.Currency), file.CurrencyDecimals
 	catalog.BoundsFrom = *cmp.Or(parseOptionalDay(file.BoundsFrom), &catalog.BoundsFrom)
 	catalog.Fiscal = chain.FiscalCalendar{

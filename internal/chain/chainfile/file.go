@@ -31,6 +31,8 @@ type File struct {
 	Closures    []FileClosure    `yaml:"closures,omitempty"`
 	SignIn      *chain.SignIn    `yaml:"sign_in,omitempty"`
 
+	Notifications *chain.Notifications `yaml:"notifications,omitempty"`
+
 	ReplicationFactor           int                `yaml:"replication_factor,omitempty"`
 	PlannedAggregators          int                `yaml:"planned_aggregators,omitempty"`
 	ReplaceAfter                string             `yaml:"replace_after,omitempty"`

@@ -46,6 +46,7 @@ func (v *validator) validate() error {
 	v.checkStoreGroups(stores)
 	v.checkClosures(regions, stores)
 	v.checkSignIn(regions, stores)
+	v.checkNotifications()
 	v.checkAggregators()
 	v.checkSettings()
 	return v.toError()

@@ -141,8 +141,8 @@ func (m *Merge) mergeSettings() {
 	m.union.shared = newObject(shared)
 }
 
-// mergeCentral takes sign_in and the store groups from the branch that has changed them, and otherwise from base.
-// It runs once the stores have their codes.
+// mergeCentral takes sign_in, notifications and the store groups from the branch that has changed them, and otherwise
+// from base. It runs once the stores have their codes.
 func (m *Merge) mergeCentral(base *Snapshot) {
 	for _, branch := range m.branches {
 		// Sections that are not current can still be the newest that anybody has.
@@ -150,7 +150,7 @@ func (m *Merge) mergeCentral(base *Snapshot) {
 			!branch.HasCentral() && base.history.rankCentral(branch.central.hash) >= 0 {
 			continue
 		}
-		other, copied := branch.central.value, []string{"sign_in", "store_groups"}
+		other, copied := branch.central.value, []string{"sign_in", "notifications", "store_groups"}
 		if base.central != nil && (base.HasCentral() || branch.history.rankCentral(base.central.hash) < 0) {
 			var contested []string
 			ancestor := findCommonHeader(base, branch)
@@ -161,6 +161,8 @@ func (m *Merge) mergeCentral(base *Snapshot) {
 			switch name {
 			case "sign_in":
 				m.Catalog.SignIn = other.SignIn
+			case "notifications":
+				m.Catalog.Notifications = other.Notifications
 			case "store_groups":
 				m.Catalog.StoreGroups = m.translateGroups(base, branch)
 			}

@@ -1,0 +1,3 @@
+# Alerts and reports over ordinary queries
+
+Nobody learned of a dark store or a falling category without watching the dashboard.
