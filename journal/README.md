@@ -227,6 +227,8 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [One batch per dashboard view](decisions/dashboard-batch.md)
 - [What the dashboard may claim](decisions/dashboard.md)
 - [Unknown returns, and whole weeks, on the page](decisions/unknown-returns-and-whole-weeks-on-the-page.md)
+- [Explaining a change of sales](decisions/explain.md)
+- [Which doubt the page marks](decisions/calm-page.md)
 - [Export libraries and the gateway's memory](decisions/export-libraries.md)
 - [Hourly estimates, and figures beside an open day](decisions/hourly-estimates.md)
 - [The lift's export, and steps of a range to date](decisions/lift-export.md)

@@ -98,6 +98,7 @@ type Scope = View &
     heatDay: string;
     measure: Measure;
     comparisons: Comparison[];
+    showsDetails: boolean;
     hasProductFilter: boolean;
     /** False if the filter has several categories, so that a basket would count twice. */
     hasBaskets: boolean;
@@ -106,8 +107,11 @@ type Scope = View &
 /** One figure of a row: a measure's own value, or a statistic of its comparison. */
 type Field = { measure: Measure; statistic?: string; comparison?: Comparison };
 
-/** A field's value, and the bounds that folded cells leave. A null bound is unknown. */
-type Figure = { value: number | null; low: number | null; high: number | null };
+/**
+ * A field's value, and the bounds that folded cells leave. A null bound is unknown. hasMinorDoubt is set if the lack
+ * of both needs no sign.
+ */
+type Figure = { value: number | null; low: number | null; high: number | null; hasMinorDoubt?: boolean };
 
 /** A field in a table. id is its name in a URL's sort parameter. */
 type TableColumn = Field & { id: string; label: string };

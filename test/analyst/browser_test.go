@@ -117,6 +117,16 @@ func (p *page) waitForText(selector string, expected ...string) {
 	}
 }
 
+// waitForDetails is waitForText under "Show details", which it then switches off again.
+func (p *page) waitForDetails(selector string, expected ...string) {
+	p.t.Helper()
+	p.click("[name=details]:not(:checked)")
+	p.waitForElement("[name=details]:checked")
+	p.waitForText(selector, expected...)
+	p.click("[name=details]:checked")
+	p.waitForElement("[name=details]:not(:checked)")
+}
+
 // waitForElement waits until selector matches and no batch is loading, so that the element will not move.
 func (p *page) waitForElement(selector string) {
 	p.t.Helper()

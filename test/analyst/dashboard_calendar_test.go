@@ -55,7 +55,7 @@ func TestDashboardComparesWithAYearEarlier(t *testing.T) {
 	p.openPage("from=2027-01-04&to=2027-01-06&compare=364&location_level=store&grain=day&series=table")
 	p.waitForText("#coverage", "Complete")
 	p.waitForText("#comparison-note", "A year earlier: Mon 5 Jan to Wed 7 Jan 2026")
-	p.waitForText("#total-sales", fmt.Sprintf("%.2f A year earlier %.2f Like for like %s Total change %s",
+	p.waitForDetails("#total-sales", fmt.Sprintf("%.2f A year earlier %.2f Like for like %s Total change %s",
 		math.Mod(chainSides[0]/100, 1000), chainSides[1]/100, formatChange(likeForLike), formatChange(chainSides)))
 	content := p.downloadCSV("location")
 	for _, id := range []string{"N1", "N2"} {
@@ -96,7 +96,8 @@ func TestOpenDashboardPassesMidnight(t *testing.T) {
 	}
 	// An open day holds back its latest hour.
 	today.waitForText("#range-text", "Tue 5 Jan 2027")
-	today.waitForText("#total-sales", "Sales ≈ 24.00")
+	today.waitForText("#total-sales", "Sales so far 24.00")
+	today.waitForDetails("#total-sales", "Sales ≈ 24.00")
 	yesterday.waitForText("#total-sales", "Sales 224.00")
 
 	advanceTime(6, 0)
@@ -110,7 +111,7 @@ func TestOpenDashboardPassesMidnight(t *testing.T) {
 	sellMilk(6, 7, 350)
 	sellMilk(6, 8, 400)
 	advanceTime(6, 9)
-	today.waitForText("#total-sales", "Sales ≈ 84.00")
+	today.waitForText("#total-sales", "Sales so far 84.00")
 	yesterday.waitForText("#coverage", "Complete")
 	yesterday.waitForText("#total-sales", "Sales 72.00")
 	yesterday.waitForText("#heat header", "Tue 5 Jan")

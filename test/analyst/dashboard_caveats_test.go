@@ -123,7 +123,7 @@ func TestDashboardNamesTheStoreThatOnlyTheEarlierTotalLacks(t *testing.T) {
 	p.signIn(cluster)
 	p.openPage("from=2027-01-09")
 	p.waitForText("#coverage", "Complete")
-	p.waitForText("#total-sales", "Sales 400.00 Part in both periods This period 400.00 A week earlier 400.00")
+	p.waitForDetails("#total-sales", "Sales 400.00 Part in both periods This period 400.00 A week earlier 400.00")
 	p.waitForText("#comparison-note", "Both periods leave out days of Oak Street.")
 	requireSubstrings(t, p.downloadCSV("location"), "The comparison with 7 days earlier leaves out days of Oak Street")
 }
@@ -188,7 +188,7 @@ func TestDashboardNamesPendingReturns(t *testing.T) {
 
 	for _, basis := range []string{"sale_date", "return_date"} {
 		p.openPage("range=today&compare=none&location_level=store&refund_basis=" + basis)
-		p.waitForText("#total-returns", "Returns Not released yet")
+		p.waitForText("#total-returns", "Returns so far Not released yet")
 		p.waitForText("#total-return_rate", "Not released yet")
 		p.waitForText(selectRow("location", "N1")+" [data-column=return_rate]", "Not released yet")
 		requireSubstrings(t, p.downloadCSV("location"), ",10.00,,partial,", "returns that it has not sent yet")

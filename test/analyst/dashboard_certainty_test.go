@@ -108,13 +108,14 @@ func (p *page) waitForCount(selector string, expectedCount int) {
 // the compared hour. Today's hour may lack any withheld amount.
 func checkOpenDayChanges(p *page) {
 	p.openPage("range=today&region=north&location_level=store&bounds=shown")
-	p.waitForText("#total-sales", "≥ 224.00 up to 344.00 Like for like ≈ +10.0% Total change ≈ +10.0%")
+	p.waitForText("#total-sales", "≈ +10.0% from a week earlier")
+	p.waitForDetails("#total-sales", "≥ 224.00 up to 344.00 Like for like ≈ +10.0% Total change ≈ +10.0%")
 	p.waitForText(selectRow("location", "N1"), "≈ +10.0% ≈ +10.0%")
 	p.waitForCount(".favorable, .unfavorable", 0)
 	requireSubstrings(p.t, p.downloadCSV("location"), "(like for like): lower bound", ",10.00,10.00,11.20,,,,,,,partial,",
 		",May lack folded amounts,")
 	p.openPage("from=2027-01-09&location_level=store")
-	p.waitForText("#total-sales", "Like for like 0.0% Total change 0.0%")
+	p.waitForDetails("#total-sales", "Like for like 0.0% Total change 0.0%")
 	requireSubstrings(p.t, p.downloadCSV("location"), ",Folding note,", ",complete,All received,,complete,")
 }
 
@@ -174,19 +175,21 @@ func checkRankingByBounds(p *page) {
 func checkExcludedSales(p *page) {
 	p.openPage("from=2027-01-11&region=north")
 	p.waitForText("#coverage", "Complete")
-	p.waitForText("#total-sales", "618.00 Part in both periods This period 284.00")
+	p.waitForText("#comparison-note", "Like for like covers 46.0% of sales.")
+	p.waitForDetails("#total-sales", "618.00 Part in both periods This period 284.00")
 	p.waitForText("#comparison-note", "Both periods leave out days of Oak Street.")
 	p.waitForValue(`/hour/.test(document.querySelector('#comparison-note').innerText)`, "false")
 	p.openPage("from=2027-01-11&region=north&control=control")
 	p.waitForText("#lift thead", "on 46.0% of sales")
 	p.openPage("from=2027-01-03")
-	p.waitForText("#total-sales", "not compared")
+	p.waitForText("#total-sales", "Not compared with a week earlier")
+	p.waitForDetails("#total-sales", "not compared")
 	p.waitForText("#comparison-note", "No data a week earlier: recording began on Fri 1 Jan 2027.")
 }
 
 func checkFoldedSide(p *page) {
 	p.openPage("range=today&store=S1")
-	p.waitForText("#total-sales", "Part in both periods This period not known A week earlier 60.00")
+	p.waitForDetails("#total-sales", "Part in both periods This period not known A week earlier 60.00")
 	p.click("#comparison-note summary")
 	p.waitForText("#comparison-note", "sales without an hour, of a day that is still open") // S1 withholds nothing.
 }

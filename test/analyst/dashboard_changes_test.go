@@ -47,9 +47,11 @@ func TestDashboardShowsOnlyRealChanges(t *testing.T) {
 	// By sale date, the last 3 days lack their returns, which would read as -43%.
 	p.openPage("")
 	for _, card := range []string{"#total-sales", "#total-returns", "#total-net", "#total-return_rate"} {
-		p.waitForText(card, "Like for like 0.0% Total change 0.0%")
+		p.waitForText(card, "0.0% from a week earlier")
+		p.waitForDetails(card, "Like for like 0.0% Total change 0.0%")
 	}
-	p.waitForText("#total-returns", "Returns 144.00 By return date 252.00 A week earlier 252.00")
+	p.waitForText("#total-returns", "Returns 144.00 0.0% from a week earlier, by return date")
+	p.waitForDetails("#total-returns", "Returns 144.00 By return date 252.00 A week earlier 252.00")
 	p.openPage("measure=returns")
 	p.waitForText(selectRow("location", "south"), "144.00")
 	p.waitForValue(`document.querySelectorAll('#location [data-column=change]').length`, "0")

@@ -147,6 +147,7 @@ func checkKeyboard(p *page) {
 	p.waitForText("#location", "Thu 1 Feb 2024", "North 128")
 	p.runActions(chromedp.Focus(chromedp.CSS("#location [data-id=south]")), chromedp.KeyEvent(kb.Enter))
 	p.waitForText("#location", "Mill Park 128")
+	p.runActions(chromedp.Focus(chromedp.CSS("[name=details]")), chromedp.KeyEvent(" "))
 	p.runActions(chromedp.Focus(chromedp.CSS("#coverage [popovertarget=help-folded]")), chromedp.KeyEvent(kb.Enter))
 	p.waitForText(":popover-open", "at least 10 shoppers")
 }
@@ -156,7 +157,7 @@ func checkReleasedURLs(p *page) {
 		"&location_level=store&location_rank=gain&product_level=category&product_rank=loss&product_search=milk" +
 		"&heat_day=2024-01-30&heat_order=coverage&heat_page=0&coverage=open&coverage_search=oak&live=off")
 	p.waitForText("#series h2", "Net sales by day: North · Oak Street · Dairy · Prémium milk")
-	p.waitForText("#total-sales", "A year earlier")
+	p.waitForText("#total-sales", "a year earlier")
 	p.waitForText("#location", "Oak Street ≈ 3,264.00")
 	p.waitForText("#heat", "Tue 30 Jan", "No store with a problem")
 	p.waitForText("#store-table tbody", "Oak Street N2 North")

@@ -92,7 +92,7 @@ func checkHourlyEstimate(p *page) {
 }
 
 func checkClosedDays(p *page) {
-	p.openPage("compare=none")
+	p.openPage("compare=none&details=shown")
 	p.waitForText("#closed-days", "Mon 4 Jan to Sat 9 Jan 2027: sales 13,380.00.")
 	p.click("#closed-days button")
 	p.waitForText("#total-sales", "Sales 13,380.00")

@@ -33,7 +33,7 @@ func TestDashboardWithIncompleteStores(t *testing.T) {
 
 // checkDaysBeforeToday uses a range whose closed days have a gap, and so no bounds.
 func checkDaysBeforeToday(p *page) {
-	p.openPage("from=2027-01-04&to=2027-01-07&compare=none&store=GAP")
+	p.openPage("from=2027-01-04&to=2027-01-07&compare=none&store=GAP&details=shown")
 	p.waitForText("#closed-days", "Days before today, Mon 4 Jan to Wed 6 Jan 2027: sales ≈ 336.00. One of these days is")
 }
 

@@ -85,7 +85,8 @@ func TestDashboardDuringOutages(t *testing.T) {
 		requireNoError(t, err)
 	}
 	p.waitForText("#coverage:not(.warning)", "5 stores")
-	p.waitForText("#total-sales", "Sales ≈ 21,300.00")
+	p.waitForText("#total-sales", "Sales so far 21,300.00")
+	p.waitForDetails("#total-sales", "Sales ≈ 21,300.00")
 	checkAggregatorFaults(p, cluster.Aggregators)
 }
 
@@ -93,20 +94,20 @@ func TestDashboardDuringOutages(t *testing.T) {
 func checkAggregatorFaults(p *page, aggregators []*localcluster.Aggregator) {
 	aggregators[0].Pause()
 	p.click("#location [data-id=south]")
-	p.waitForText("#total-sales", "Sales ≈ 12,780.00")
+	p.waitForText("#total-sales", "Sales so far 12,780.00")
 	p.waitForText("#live", "Live")
 
 	aggregators[1].Pause()
 	aggregators[2].Pause()
 	p.waitForText("#connection", "Not updated since")
 	p.waitForText("#live", "Not updating")
-	p.waitForText("#total-sales", "Sales ≈ 12,780.00")
+	p.waitForText("#total-sales", "Sales so far 12,780.00")
 
 	// One aggregator responds, without a quorum. It can confirm no token.
 	aggregators[0].Resume()
 	p.waitForText("#connection", "Not updated since", "The servers cannot answer right now")
 	p.waitForText("#live", "Not updating")
-	p.waitForText("#total-sales", "Sales ≈ 12,780.00")
+	p.waitForText("#total-sales", "Sales so far 12,780.00")
 	p.selectOption("compare", "none")
 	p.waitForText("#connection", "The servers cannot answer right now")
 	p.waitForText("#live", "Not updating")
@@ -115,6 +116,6 @@ func checkAggregatorFaults(p *page, aggregators []*localcluster.Aggregator) {
 	aggregators[0].Kill()
 	aggregators[1].Resume()
 	aggregators[2].Resume()
-	p.waitForText("#total-sales", "Sales ≈ 12,780.00")
+	p.waitForText("#total-sales", "Sales so far 12,780.00")
 	p.waitForText("#live", "Live")
 }

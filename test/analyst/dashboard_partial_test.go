@@ -83,13 +83,15 @@ func TestDashboardWithUnevenStores(t *testing.T) {
 func checkEarlierPart(p *page) {
 	const part = "Sales ≈ 148.00 Part in both periods This period ≈ 148.00 A week earlier 148.00"
 	p.openPage("range=today&store=N2")
-	p.waitForText("#total-sales", part)
+	p.waitForText("#total-sales", "Sales so far 148.00 0.0% from a week earlier")
+	p.waitForDetails("#total-sales", part)
 	p.openPage("range=yesterday&store=S1")
-	p.waitForText("#total-sales", part)
+	p.waitForText("#total-sales", "≈ 148.00 ≈ 0.0% from a week earlier")
+	p.waitForDetails("#total-sales", part)
 	p.click("#comparison-note summary")
 	p.waitForText("#comparison-note", "hours that a store has yet to send (see Mill Park)")
 	p.openPage("from=2027-01-18&store=N2")
-	p.waitForText("#total-sales", "Sales 296.00 A week earlier 296.00")
+	p.waitForDetails("#total-sales", "Sales 296.00 A week earlier 296.00")
 }
 
 // checkIncompleteRows uses a day on which S1 stops, and a view that requests no bounds.
@@ -118,7 +120,8 @@ func checkMenuText(p *page) {
 
 func checkUncomparedReturns(p *page) {
 	p.openPage("range=today&measure=returns&refund_basis=return_date")
-	p.waitForText("#total-returns", "A week earlier not compared")
+	p.waitForText("#total-returns", "Not compared with a week earlier")
+	p.waitForDetails("#total-returns", "A week earlier not compared")
 	p.waitForText(selectRow("location", "north")+" [data-column=amount]", "–")
 	requireSubstrings(p.t, p.downloadCSV("location"), "9.46,,,,,,,,,,partial")
 }
@@ -177,8 +180,8 @@ func checkSeriesTotal(p *page) {
 
 func checkNewStore(p *page) {
 	p.openPage("range=today&region=north&location_level=store")
-	p.waitForText(selectRow("location", "N3")+" [data-column=amount]", "≈ +148")
-	p.waitForText("#location tfoot [data-column=amount]", "≈ +148")
+	p.waitForDetails(selectRow("location", "N3")+" [data-column=amount]", "≈ +148")
+	p.waitForDetails("#location tfoot [data-column=amount]", "≈ +148")
 	records, err := csv.NewReader(strings.NewReader(p.downloadCSV("location"))).ReadAll()
 	requireNoError(p.t, err)
 	record := records[slices.IndexFunc(records, func(record []string) bool { return record[1] == "N3" })]

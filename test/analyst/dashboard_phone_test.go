@@ -34,6 +34,7 @@ func checkPhone(p *page) {
 func checkPhoneText(p *page) {
 	p.usePhoneViewport()
 	p.openPage(incompleteRange + "&series=table&coverage=open")
+	p.click("#more-options")
 	p.waitForText("#series tbody", "Mon 4 Jan 2027, 09:00")
 	p.waitForAll("html, #store-table .scroll, tbody th button > :first-child", fitsWidth)
 	p.waitForAll("#store-table tbody td", "e.clientHeight <= 60")

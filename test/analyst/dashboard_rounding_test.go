@@ -43,6 +43,7 @@ func TestDashboardRoundsPercentagesOnce(t *testing.T) {
 	p.waitForText(selectRow("location", "north"), "22,962.44 33.8%", "+14.8% +14.8%")
 	p.click("#location [data-id=north]")
 	for _, card := range []string{"#total-sales", "#total-basket"} {
-		p.waitForText(card, "Like for like +14.8% Total change +14.8%")
+		p.waitForText(card, "+14.8% from a week earlier")
+		p.waitForDetails(card, "Like for like +14.8% Total change +14.8%")
 	}
 }

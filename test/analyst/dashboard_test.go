@@ -72,12 +72,12 @@ func checkWeeklyReport(p *page) {
 	p.waitForText("#coverage", "Complete", "4 stores")
 	p.waitForText("#range-text", "FY2023-W53 Sun 28 Jan to Sat 3 Feb 2024")
 	p.selectOption("compare", "both")
-	p.waitForText("#total-sales", "Sales 13,502.72",
+	p.waitForDetails("#total-sales", "Sales 13,502.72",
 		"A week earlier 12,544.00 Like for like +15.9% Total change +7.6%",
 		"A year earlier 10,035.20 Like for like +44.9% Total change +34.6%")
 	p.waitForText("#comparison-note", "Sun 21 Jan to Sat 27 Jan 2024", "Sun 29 Jan to Sat 4 Feb 2023")
 	p.waitForText("#total-footfall", "3,328")
-	p.waitForText("#total-basket", "4.06 A week earlier 3.50")
+	p.waitForDetails("#total-basket", "4.06 A week earlier 3.50")
 	p.waitForText("#total-return_rate", "0.29%")
 	p.waitForText(selectRow("location", "south"), "3,449.60 25.5% 3.85 1.15% +10.0% +10.0% +314 +37.5% +37.5% +941")
 	p.click(`#location [value="attribute.format"]`)
@@ -93,7 +93,7 @@ func checkComparisonLabels(p *page) {
 
 	// Only the second of these weeks was recorded a year earlier.
 	p.openPage("from=2024-01-21&to=2024-02-03&compare=364&store=N2")
-	p.waitForText("#total-sales",
+	p.waitForDetails("#total-sales",
 		"6,092.80 Part in both periods This period 2,956.80 A year earlier 2,508.80", "Total change +17.9%")
 	p.click("#comparison-note summary")
 	p.waitForText("#comparison-note", "Only the part in both periods is compared")
@@ -125,7 +125,8 @@ func checkFiscalGrains(p *page) {
 func checkClosure(p *page) {
 	p.openPage("from=2024-02-01&region=north&location_level=store")
 	p.waitForText("#coverage", "Complete")
-	p.waitForText("#total-sales", "591.36 A week earlier 1,344.00 Like for like +32.0% Total change -56.0%")
+	p.waitForText("#total-sales", "591.36 +32.0% like for like from a week earlier -56.0% in total from a week earlier")
+	p.waitForDetails("#total-sales", "591.36 A week earlier 1,344.00 Like for like +32.0% Total change -56.0%")
 	p.waitForText(selectRow("location", "N2"), "Oak Street Closed", "-100.0% -448")
 }
 
@@ -178,13 +179,13 @@ func checkLift(p *page) {
 func checkFoldedFigures(p *page) {
 	// Skyr is known for each week, and for no day.
 	p.openPage(reportWeek + "&category=skyr&store=S1")
-	p.waitForText("#total-sales", "Sales 30.80 A week earlier 28.00 Like for like +10.0%")
+	p.waitForDetails("#total-sales", "Sales 30.80 A week earlier 28.00 Like for like +10.0%")
 	p.openPage("from=2024-01-28&to=2024-01-31&category=skyr&location_level=store&bounds=shown")
 	p.waitForText("#total-sales .total-value", "Folded or zero -221.76 to 665.28")
 	p.waitForText("#coverage", "Complete", "Folded sales may also belong")
 	p.waitForText(selectRow("location", "S1"), "Mill Park Folded or zero -52.80 to 158.40")
 	p.openPage(reportWeek + "&category=bread")
-	p.waitForText("#total-sales", "Sales 4,822.40 A week earlier")
+	p.waitForDetails("#total-sales", "Sales 4,822.40 A week earlier")
 
 	// Kefir is known for each day, and for no hour.
 	p.openPage("from=2024-01-30&category=kefir")
@@ -215,5 +216,5 @@ func checkStartOfRecording(p *page) {
 	p.waitForText("#total-sales", "Sales No data")
 	p.waitForText("#location", "North No data")
 	p.openPage("from=2023-02-04")
-	p.waitForText("#total-sales", "1,433.60 A week earlier not compared")
+	p.waitForDetails("#total-sales", "1,433.60 A week earlier not compared")
 }

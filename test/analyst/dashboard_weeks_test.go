@@ -46,7 +46,7 @@ func checkUnboundedCategories(p *page) {
 
 // checkFoldedShare requires one share of folded sales, although only the board's query reads the weekly breakdowns.
 func checkFoldedShare(p *page) {
-	p.openPage("from=2024-01-21&to=2024-02-02&store=S1&product_level=category&compare=none")
+	p.openPage("from=2024-01-21&to=2024-02-02&store=S1&product_level=category&compare=none&details=shown")
 	p.waitForElement("#product tfoot [data-column=share]")
 	share := p.evaluateText("document.querySelector('#product tfoot [data-column=share]').innerText")
 	p.waitForText("#product tfoot", "Folded")

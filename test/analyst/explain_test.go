@@ -7,73 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/tools/localcluster"
-	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
-	"github.com/storesum/storesum/internal/tools/simulate"
 )
-
-const (
-	priceWeek, lossWeek = "from=2027-01-10&to=2027-01-16", "from=2027-01-17&to=2027-01-23"
-	lossRegion          = "midwest"
-	// The third most popular category does not come first by its size.
-	priceCategoryIndex = 2
-)
-
-// plantedChain has 4 stores in 2 regions, with 800 random grocery baskets a day for three weeks. From priceWeek on,
-// one category costs 25% more. In lossWeek, lossRegion has 30% fewer baskets.
-type plantedChain struct {
-	*localcluster.Cluster
-	analyst       *client.Analyst
-	priceCategory simulate.Category
-	// weeklyCents holds the tills' sales.
-	weeklyCents [3]int64
-}
-
-func startPlantedChain(t *testing.T) *plantedChain {
-	chain := simulate.NewChain(simulate.Options{Seed: 66, Profile: simulate.Grocery, StoreCount: 4})
-	file := chain.BuildFile()
-	file.Currency = "USD"
-	cluster := clustertest.Start(t, localcluster.Options{
-		Chain: file, ManualClock: getInstant(3, 3, 0), AggregatorClock: getInstant(24, 14, 0),
-	})
-	c := &plantedChain{
-		Cluster: cluster, analyst: client.NewAnalyst(cluster.ListHTTPAddresses(), cluster.AnalystToken),
-		priceCategory: chain.Categories[priceCategoryIndex],
-	}
-	t.Cleanup(c.analyst.Close)
-	for storeIndex, store := range chain.Stores {
-		gateway := cluster.Gateways[storeIndex]
-		releaseThrough(t, gateway, store.GetDayStart(cell.GetDay(getInstant(3, 0, 0))))
-		for dayIndex := range 21 {
-			day, week, basketCount := cell.GetDay(getInstant(3+dayIndex, 0, 0)), dayIndex/7, 800
-			if week == 2 && store.Region == lossRegion {
-				basketCount = 560
-			}
-			var sales []client.Transaction
-			for _, sale := range chain.GenerateExactSales(storeIndex, day, basketCount) {
-				for index := range sale.Lines {
-					if line := &sale.Lines[index]; week > 0 && line.Category == c.priceCategory.ID {
-						line.AmountCents += line.AmountCents / 4
-					}
-					c.weeklyCents[week] += sale.Lines[index].AmountCents
-				}
-				sales = append(sales, sale.Transaction)
-			}
-			report, err := gateway.Client.SendTransactions(t.Context(), sales)
-			if err != nil || report.Accepted != len(sales) {
-				t.Fatalf("report %+v, error %v", report, err)
-			}
-			_, err = gateway.SetClock(t.Context(), store.GetDayStart(day+1).Add(30*time.Minute))
-			requireNoError(t, err)
-			if dayIndex == 0 {
-				verifyFirstDay(t, gateway, day.String(), sales)
-			}
-		}
-		releaseThrough(t, gateway, getInstant(24, 14, 0))
-	}
-	return c
-}
 
 func listParts(parts *client.ChangeParts) []int64 {
 	return []int64{parts.BasketsCents, parts.PenetrationCents, parts.UnitsCents, parts.PriceCents, parts.UnsplitCents}

@@ -7,6 +7,7 @@ import { formatDay, formatHour, formatRange } from './dates.js';
 import { needsSign } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
+import { MAX_FOLDED_SHARE } from './materiality.js';
 import { formatCount, formatInteger, formatShare, isUnreleased, MEASURES, readFigure } from './measures.js';
 
 const MAX_TABLE_ROWS = 200;
@@ -121,6 +122,7 @@ export function CoverageBanner(props) {
     updateView,
   } = props;
   const folding = measureFolding(props.results);
+  const showsFolding = folding.share !== 0 && (scope.showsDetails || folding.share > MAX_FOLDED_SHARE);
   const isUnavailable = stores.every((entry) => entry.version === null);
   const openCount = stores.filter((entry) => !hasProblem(entry) && entry.states.includes('withholding')).length;
   const hasStarted = stores.some((entry) => entry.missingFrom > scope.from);
@@ -137,7 +139,7 @@ export function CoverageBanner(props) {
     totals.no_data_before && [`No data before ${formatDay(totals.no_data_before)}.`],
     !totals.has_ended && !isUnavailable && [hasStarted ? describeProgress(stores) : 'These dates have not ended.'],
     totals.has_ended && openCount > 0 && [`A day is still open in ${formatCount(openCount, 'store')}.`, 'withholding'],
-    folding.share && [`${formatShare(folding.share)} of sales have no ${folding.detail}${foldedReason}`, 'folded'],
+    showsFolding && [`${formatShare(folding.share)} of sales have no ${folding.detail}${foldedReason}`, 'folded'],
     mayLackSales && ['Folded sales may also belong to these products.', 'bounds'],
     unverified.length > 0 && [describeUnverified(unverified), 'unverified'],
     pendingCount > 0 && [`Returns of any sale date may be unsent in ${formatCount(pendingCount, 'store')}.`],

@@ -26,6 +26,7 @@ import { isKeyboardCaptured } from './input.js';
 import { Leaderboard } from './leaderboard.js';
 import { LiftPanel } from './lift.js';
 import { addListsAsGroups, ListMenu, LostListsAlert, useStoreLists } from './lists.js';
+import { flagMinorDoubts } from './materiality.js';
 import { MEASURES, setCurrency } from './measures.js';
 import { unpackBatch } from './packed.js';
 import { buildQueries, encodeBatch, getPanelScope } from './queries.js';
@@ -138,7 +139,7 @@ function Panels(props) {
   return html`${stores.length > 0 ? html`<${CoverageBanner} ...${props} />` : emptyNotice}
     <${Totals} ...${props} />
     ${mayLackChosenSales(results, scope) && html`<${WholeWeeksOffer} ...${props} subject="These sales" />`}
-    <${ClosedDays} ...${props} />
+    ${scope.showsDetails && html`<${ClosedDays} ...${props} />`}
     <${ExplainPanel} ...${props} />
     ${results.control && html`<${LiftPanel} ...${props} />`}
     <${SeriesPanel} ...${props} scope=${panelScope} />
@@ -174,8 +175,9 @@ function useAnswer(scope, catalog) {
     const decoded = decodeBatch(reply, queries, catalog);
     const isSelected = compileFilter(scope.filter, LOCATIONS);
     const stores = decoded.batchStores.filter((entry) => isSelected(entry.store) && isExpected(entry, scope));
+    if (!scope.showsDetails) flagMinorDoubts(decoded, scope, catalog);
     return { ...decoded, stores };
-  }, [reply, catalog]);
+  }, [reply, catalog, scope.showsDetails]);
   useLayoutEffect(() => {
     if (batch) setProblemStoreIDs(batch.stores.filter(hasProblem).map(({ store }) => store.id));
     // The aggregator may be on the minority side of a partition.

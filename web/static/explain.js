@@ -15,9 +15,9 @@ const CHANGE_FIELD = { measure: MEASURES.sales, statistic: '_total_change' };
 
 /** @type {Record<keyof ChangeParts, [string, string]>} The label and the description of each part. */
 const PARTS = {
-  baskets_cents: ['Baskets', 'how many were sold'],
-  penetration_cents: ['Penetration', 'how many held the category'],
-  units_cents: ['Units', 'per basket that held it'],
+  baskets_cents: ['Baskets', 'in number'],
+  penetration_cents: ['Penetration', 'share of baskets'],
+  units_cents: ['Units', 'per basket'],
   price_cents: ['Price', 'per unit'],
   unsplit_cents: ['Not split', 'mostly folded sales'],
 };
@@ -50,7 +50,7 @@ function describeChange({ cents, low_cents: low, high_cents: high }) {
 
 /** @param {{ id: string, label: string, items: ChangeItem[], restItems?: ChangeItem[] }} props */
 function ChangeTable({ id, label, items, restItems = [] }) {
-  const maxMagnitude = Math.max(1, ...[...items, ...restItems].map(({ cents }) => Math.abs(cents)));
+  const maxMagnitude = Math.max(1, ...items.map(({ cents }) => Math.abs(cents)));
   /** @param {ChangeItem} item */
   const renderItem = ({ id, header, cents, sign, title }) => html`<tr key=${id} data-id=${id}
     class=${cents < 0 ? 'loss' : 'gain'} style=${{ '--share': Math.abs(cents) / maxMagnitude }}>

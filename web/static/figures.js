@@ -26,6 +26,7 @@ const MAX_UNSIGNED_WIDTH = 0.02;
  */
 export function needsSign(figure, { statistic = '' }) {
   const { value, low, high } = figure;
+  if (figure.hasMinorDoubt && lacksBounds(figure)) return false;
   if (value === null || low === null || high === null || (low <= 0 && high >= 0)) return isBounded(figure);
   return high - low > MAX_UNSIGNED_WIDTH * (statistic.endsWith('_change_bp') ? BASIS_POINTS : Math.abs(value));
 }
@@ -92,13 +93,15 @@ export const Absence = ({ reason, measure }) =>
     ? html`<span class="figure">${measure.isRatio ? '–' : formatExact(0, measure)}</span>`
     : html`<span class=${`figure absent ${reason}`}>${ABSENCES[reason]}</span>`;
 
-/** @param {{ figure: Figure, field: Field, showsBounds?: boolean }} props */
-export function FigureText({ figure: givenFigure, field, showsBounds }) {
+/** @typedef {{ field: Field, showsBounds?: boolean, formatValue?: typeof formatField }} FigureProps */
+
+/** @param {FigureProps & { figure: Figure }} props */
+export function FigureText({ figure: givenFigure, field, showsBounds, formatValue = formatField }) {
   const isChange = field.statistic?.includes('change');
   const figure = isChange ? substituteProvenBound(givenFigure) : givenFigure;
   const { value } = figure;
   if (value !== null && !isBounded(figure)) {
-    return html`<span class=${`figure ${classifyFigure(figure, field)}`}>${formatField(value, field)}</span>`;
+    return html`<span class=${`figure ${classifyFigure(figure, field)}`}>${formatValue(value, field)}</span>`;
   }
   const boundsText = formatBounds(figure, field);
   const bounds = showsBounds && boundsText && html` <span class="bounds">${boundsText}</span>`;
@@ -112,15 +115,15 @@ export function FigureText({ figure: givenFigure, field, showsBounds }) {
   }
   const sign = getSign(figure, field);
   return html`<span class=${`figure ${classifyFigure(figure, field)}`} title=${boundsText}>
-      ${sign && html`<span class="sign">${sign}</span> `}${formatField(value, field)}
+      ${sign && html`<span class="sign">${sign}</span> `}${formatValue(value, field)}
     </span>${bounds}`;
 }
 
-/** @param {{ row: Row, field: Field, showsBounds?: boolean }} props */
-export const FieldText = ({ row, field, showsBounds }) =>
+/** @param {FigureProps & { row: Row }} props */
+export const FieldText = ({ row, field, ...props }) =>
   !field.statistic && isUnreleased(row, field.measure)
     ? html`<${Absence} reason="unreleased" measure=${field.measure} />`
-    : html`<${FigureText} figure=${readFigure(row, field)} field=${field} showsBounds=${showsBounds} />`;
+    : html`<${FigureText} figure=${readFigure(row, field)} field=${field} ...${props} />`;
 
 /**
  * Reports whether row has an amount of measure, or may have a folded one. Otherwise coverage must explain the row.

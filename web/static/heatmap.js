@@ -76,12 +76,14 @@ function HeatGrid(props) {
       return html`<td class=${reason} title="${subject}: ${ABSENCES[reason]}">${reason === 'zero' && '0'}</td>`;
     }
     const shade = Math.max(Math.ceil((value / maxValue) * SHADE_COUNT), 1);
-    const figure = readFigure(hourRows.get(`${hour} ${id}`) ?? {}, { measure });
+    const row = hourRows.get(`${hour} ${id}`) ?? {};
+    const figure = readFigure(row, { measure });
     const sign = getSign(figure, { measure });
     const title = [`${subject}: ${sign}${formatExact(value, measure)}`, formatBounds(figure, { measure })];
     const bounds = showsBounds && formatBounds(figure, { measure }, (bound) => formatCompact(bound, measure));
     return html`<td class="value" data-shade=${shade} title=${title.filter(Boolean).join(', ')}>
-      ${sign}${formatCompact(value, measure)}${bounds && html` <span class="bounds">${bounds}</span>`}
+      ${(showsBounds || !row.has_minor_folding) && sign}${formatCompact(value, measure)}
+      ${bounds && html` <span class="bounds">${bounds}</span>`}
     </td>`;
   }
   /** @param {StoreCoverage} entry */
@@ -155,11 +157,13 @@ export function HeatMapPanel(props) {
   const hasUnreleased = results.heatStores?.rows.some(({ row }) => isUnreleased(row, scope.measure));
   const legend = { ...LEGEND, ...(hasUnreleased && { folded: 'Not released yet, folded or zero' }) };
   const hasHours = result && !explainUndefinedMeasure(scope, { hasHours: true });
+  const hasUnsignedHours = results.heatHours?.rows.some(({ row }) => row.has_minor_folding);
+  const foldingNote = html`<span class="note">Any hour may lack a part of the amount under "No hour".</span>`;
   return html`<${Panel} id="heat" title=${`${scope.measure.label} by store and local hour`} filter=${scope.filter}
     catalog=${catalog} result=${result} controls=${controls} notice=${explainUndefinedMeasure(scope, {})}
     exportQuery=${hasHours ? { ...results.heatHours.query, filter: exportFilter } : null}
     keepsDates=${scope.options.heat_order === 'coverage'}>
     <${HeatGrid} ...${props} />
-    <footer><${Legend} items=${legend} /><${HeatPager} ...${props} /></footer>
+    <footer><${Legend} items=${legend} />${hasUnsignedHours && foldingNote}<${HeatPager} ...${props} /></footer>
   <//>`;
 }

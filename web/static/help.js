@@ -19,9 +19,10 @@ const buildGlossary = (minShoppers) => ({
   bounds: [
     'The signs ≥, ≤ and ≈',
     `Folded sales may belong to this figure, so the true one is at least (≥), at most (≤) or on either side of (≈) the
-    one shown. A figure without a sign is exact, or its bounds are at most 2% apart. "Show bounds" prints the lowest and
-    highest that it can be. A change has a color only if its direction is certain. While a day is open, missing or
-    unverified, a figure has no bounds, and a change is gray with ≈.`,
+    one shown. ≈ also marks a figure of which over 1% of the store-days are missing or unverified. A figure without a
+    sign is exact, has bounds at most 2% apart, or has only the doubt that the banner states, such as an open day.
+    "Show details" marks those too, and "Show bounds" prints the lowest and highest that a figure can be. A change has a
+    color only if its direction is certain.`,
   ],
   change: [
     'Like for like and total change',
@@ -29,7 +30,7 @@ const buildGlossary = (minShoppers) => ({
     includes openings, closings and shut days. Both leave out, in both periods, the hours that a store has yet to send,
     its days before it began recording, and its days with lost or resent sales or a late posting of over 2% of the
     baskets.
-    So where a card shows "Part in both periods", the total change is that part's, and not the large figure's.`,
+    A card shows the first, and the second if it differs by a point. "Show details" adds the compared amounts.`,
   ],
   own_days: [
     'Own days',

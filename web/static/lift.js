@@ -50,6 +50,7 @@ function LiftTable({ results: { totals, control }, scope, catalog, stores, batch
       value: computeLift(test.value, base.value),
       low: computeLift(test.low, base.high),
       high: computeLift(test.high, base.low),
+      hasMinorDoubt: test.hasMinorDoubt && base.hasMinorDoubt,
     };
     // Returns that are still arriving lower both changes alike, which cancels only in the lift.
     const hasChange = !measure.hasReturns || !awaitsReturns(scope, catalog);

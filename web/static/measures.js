@@ -75,7 +75,10 @@ export function readFigure(row, field) {
   const [value = null, low = value, high = value] = ['', '_low', '_high'].map(
     (bound) => row[getColumnName(field, bound)],
   );
-  return { value, low, high };
+  // An open day holds back most of its returns, but little of its sales.
+  const lacksReturns = countsOnlyReturns(field.measure) && !field.comparison;
+  const kind = field.comparison ? 'change' : field.statistic ? 'share' : 'value';
+  return { value, low, high, hasMinorDoubt: Boolean(row[`has_minor_${kind}_doubt`]) && !lacksReturns };
 }
 
 /** @param {Figure} figure */

@@ -88,6 +88,11 @@ export function Toolbar(props) {
     value=${options[name]} onChange=${(/** @type {string} */ value) => updateView({ [name]: value })} />`;
   const comparisons = Object.entries(COMPARISONS).map(([name, text]) => [name, `Compare with ${text}`]);
   const isLive = options.live === 'on';
+  // base.css hides the other controls on a phone. One that changes what the figures mean must stay visible.
+  const [showsOptions, setShowsOptions] = useState(false);
+  const hasOptions = options.refund_basis !== 'sale_date' || Boolean(options.control);
+  const optionsButton = html`<button id="more-options" aria-expanded=${showsOptions}
+    onClick=${() => setShowsOptions(!showsOptions)}>Options</button>`;
   const liveText = isStale ? 'Not updating' : 'Live';
   return html`<header class="toolbar">
     <${Brand} />
@@ -95,6 +100,7 @@ export function Toolbar(props) {
       <${RangeSelect} ...${props} />
       <${DateInputs} ...${props} />
       ${renderSelect('compare', 'Comparison', { ...Object.fromEntries(comparisons), none: 'No comparison' })}
+      ${!hasOptions && optionsButton}
       ${renderSelect('refund_basis', 'Refund basis', REFUND_BASES)}
     </div>
     <div class="toolbar-end">
@@ -118,21 +124,19 @@ export function FilterBar(props) {
   const controlSelect = html`<${Select} name="control" label="Control group" value=${scope.options.control}
     options=${{ '': 'No control group', ...Object.fromEntries(groups) }}
     onChange=${(/** @type {string} */ control) => updateView({ control })} />`;
-  const showsBounds = scope.options.bounds === 'shown';
+  /** @type {(name: string) => Markup} */
+  const renderSwitch = (name) => html`<label>
+    <input type="checkbox" name=${name} checked=${scope.options[name] === 'shown'}
+      onChange=${() => updateView({ [name]: scope.options[name] === 'shown' ? '' : 'shown' })} />
+    Show ${name}
+  </label>`;
   const rangeName = nameRange(catalog, scope);
   return html`<div class="filter-bar">
     <${FilterPath} ...${props} hierarchy=${LOCATIONS} />
     <${FilterPath} ...${props} hierarchy=${PRODUCTS} />
     ${groups.length > 0 && controlSelect}
     ${props.children}
-    <span class="bounds-switch">
-      <label>
-        <input type="checkbox" name="bounds" checked=${showsBounds}
-          onChange=${() => updateView({ bounds: showsBounds ? '' : 'shown' })} />
-        Show bounds
-      </label>
-      <${HelpButton} topic="bounds" />
-    </span>
+    <span class="switches">${['details', 'bounds'].map(renderSwitch)}<${HelpButton} topic="bounds" /></span>
     <span id="range-text">
       ${rangeName && html`<span class="badge">${rangeName}</span>`}
       ${formatRange(scope)}

@@ -9,12 +9,14 @@ import {
   selectStores,
 } from './coverage.js';
 import { formatDay, formatRange } from './dates.js';
-import { Absence, checkZero, FieldText, hasAmount } from './figures.js';
+import { Absence, checkZero, FieldText, hasAmount, needsSign } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import {
   capitalizeText,
   countsOnlyReturns,
+  formatField,
+  formatMoney,
   formatShare,
   getUncomparedShare,
   isBounded,
@@ -26,6 +28,8 @@ import { FoldingBadge, mayLackChosenSales } from './weeks.js';
 
 /** A like-for-like change that covers at least this share of sales needs no caveat. */
 const WHOLE_SHARE = 0.9995;
+/** A total change that differs from the like-for-like one by this many basis points gets its own line. */
+const MIN_CHANGE_DIFFERENCE = 100;
 const OPEN_DAY_TIMES = 'unfinished hours, and sales without an hour, of a day that is still open';
 const SALE_DATE_NOTE = `Returns of these dates' sales are still arriving, so returns and net sales are compared only
   by return date. Choose "Returns by return date" to compare them in the chart and tables.`;
@@ -75,6 +79,30 @@ export function ComparisonLines({ row, measure, comparison, partialComparisons, 
 }
 
 /**
+ * The like-for-like change, and the total change if openings, closings or shut days set it apart.
+ * @param {{ row: Row, measure: Measure, comparison: Comparison, showsBounds: boolean, basis: string }} props
+ */
+function ChangeLines({ row, measure, comparison, showsBounds, basis }) {
+  const fields = ['_change_bp', '_total_change_bp'].map((statistic) => ({ measure, statistic, comparison }));
+  const [change, totalChange] = fields.map((field) => readFigure(row, field));
+  const [isKnown, isTotalKnown] = [change, totalChange].map((figure) => figure.value !== null || isBounded(figure));
+  const difference = Math.abs((change.value ?? 0) - (totalChange.value ?? change.value ?? 0));
+  const showsTotal = isTotalKnown && (!isKnown || difference >= MIN_CHANGE_DIFFERENCE);
+  /** @type {(field: Field, kind: string) => Markup} */
+  const renderChange = (field, kind) => html`<span class="change-line">
+    <${FieldText} ...${{ row, field, showsBounds }} /> ${kind}from ${comparison.label}${basis}
+  </span>`;
+  if (!isKnown && !showsTotal) return html`<span class="change-line">Not compared with ${comparison.label}</span>`;
+  return [
+    isKnown && renderChange(fields[0], showsTotal ? 'like for like ' : ''),
+    showsTotal && renderChange(fields[1], 'in total '),
+  ];
+}
+
+/** @type {typeof formatField} */
+const formatHeadline = (value, field) => (field.measure.unit === 'money' ? formatMoney : formatField)(value, field);
+
+/**
  * Returns the row by return date that a measure is compared in. A day's refunds paid are compared only once it has
  * closed, so without any on either side, only net sales have a change.
  * @type {(row: Row | undefined, measure: Measure) => Row}
@@ -102,12 +130,19 @@ function TotalFigures({ total, returnDateRow, measure, absence, scope, partialCo
     partialComparisons,
     showsBounds: scope.options.bounds === 'shown',
   };
-  const basisLine =
-    returnDateRow?.[measure.column] !== undefined &&
-    renderLine('By return date', html`<${FieldText} row=${returnDateRow} field=${{ measure }} />`);
-  return html`<span class="total-value"><${FieldText} row=${total} field=${{ measure }} showsBounds /></span>
-    ${basisLine && html`<span class="comparison">${basisLine}</span>`}
-    ${scope.comparisons.map((comparison) => html`<${ComparisonLines} ...${lineProps} comparison=${comparison} />`)}`;
+  const field = { measure };
+  const value = html`<span class="total-value">
+    <${FieldText} row=${total} field=${field} formatValue=${scope.showsDetails ? formatField : formatHeadline}
+      showsBounds=${scope.showsDetails || lineProps.showsBounds || needsSign(readFigure(total, field), field)} />
+  </span>`;
+  const returnDateValue = returnDateRow?.[measure.column];
+  const Lines = scope.showsDetails ? ComparisonLines : ChangeLines;
+  const basis = returnDateValue === undefined ? '' : ', by return date';
+  // Returns that are paid already must not hide behind a figure that has none.
+  const showsBasis = basis && (scope.showsDetails || !hasAmount(total, measure));
+  const basisLine = renderLine('By return date', html`<${FieldText} row=${returnDateRow} field=${field} />`);
+  return html`${value}${showsBasis && html`<span class="comparison">${basisLine}</span>`}
+    ${scope.comparisons.map((comparison) => html`<${Lines} ...${{ ...lineProps, comparison, basis }} />`)}`;
 }
 
 /**
@@ -173,13 +208,15 @@ export function Totals({ results, stores, scope, catalog, view, updateView }) {
   const isEmpty = !hasAmount(total, MEASURES.sales) && !hasAmount(total, MEASURES.returns);
   const reason = isEmpty ? checkZero(classifyAbsence(stores, totals), total, MEASURES.sales) : 'zero';
   const absence = reason === 'zero' ? '' : reason;
+  const isWithholding = totals.status === 'partial' && selectStores(stores, 'withholding').length > 0;
+  const isInProgress = !scope.showsDetails && (!totals.has_ended || isWithholding);
   const leftOutHours = describeLeftOutHours(stores, totals);
   const partialComparisons = listPartialComparisons(stores, scope, Boolean(leftOutHours));
   /** @type {(entry: [string, Measure], index: number) => Markup} */
   const renderCard = ([name, measure], index) => html`<button key=${name} id=${`total-${name}`} class="card"
     aria-pressed=${name === view.options.measure} aria-keyshortcuts=${index + 1}
     onClick=${() => updateView({ measure: name })}>
-    <span class="total-label">${measure.label}</span>
+    <span class="total-label">${measure.label}${isInProgress && !absence && ' so far'}</span>
     ${mayLackSales && !measure.isRatio && !countsOnlyReturns(measure) && html`<${FoldingBadge} />`}
     <${TotalFigures} ...${{ total, measure, scope, partialComparisons, absence }}
       returnDateRow=${isAwaiting && measure.hasReturns ? selectReturnDateRow(returnDate?.total, measure) : undefined} />

@@ -70,6 +70,7 @@ export const CHOICES = {
   refund_basis: ['sale_date', 'return_date'],
   series: ['chart', 'table'],
   bounds: ['hidden', 'shown'],
+  details: ['hidden', 'shown'],
   location_rank: ['value', 'gain', 'loss'],
   product_rank: ['value', 'gain', 'loss'],
   heat_order: ['value', 'coverage'],
@@ -171,6 +172,7 @@ export function resolveView(view, catalog) {
     heatDay: heatDays.find((day) => containsDay(range, day)) ?? range.to,
     measure: MEASURES[options.measure],
     comparisons: listComparisons(options.compare, range),
+    showsDetails: options.details === 'shown',
     hasProductFilter: Boolean(filter.department || filter.category),
     hasBaskets: filter.category ? filter.category.length === 1 : !filter.department,
   };

@@ -3,10 +3,8 @@
 import { addDays, formatRange } from './dates.js';
 import { getWeekdayIndex } from './grains.js';
 import { html } from './html.js';
+import { MAX_FOLDED_SHARE } from './materiality.js';
 import { countsOnlyReturns, MEASURES, OWN_DAYS, readFigure } from './measures.js';
-
-/** The largest share of its true value that a figure may lack without a badge. */
-const MAX_FOLDED_SHARE = 0.1;
 
 export const FoldingBadge = () => html`<span class="badge may-lack">May lack over 10%</span>`;
 

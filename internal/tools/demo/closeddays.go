@@ -25,12 +25,15 @@ func (s *session) checkClosedDays(ctx context.Context) (counts ClosedDays, err e
 		return counts, err
 	}
 	for _, store := range s.Stores {
-		days := cell.DayRange{First: s.getFirstWholeDay(store), Last: store.getFirstOpenDay(s.Now) - 1}
+		var days []cell.Day
 		isSparse := false
-		for day := days.First; day <= days.Last; day++ {
-			isSparse = isSparse || store.Oracle.CountShoppers(day.String()) < oracle.MaxShopperCount
+		for day := s.getFirstWholeDay(store); day < store.getFirstOpenDay(s.Now); day++ {
+			if s.closure == nil || day < s.closure.First || day > s.closure.Last {
+				days = append(days, day)
+				isSparse = isSparse || store.Oracle.CountShoppers(day.String()) < oracle.MaxShopperCount
+			}
 		}
-		for day := days.First; day <= days.Last; day++ {
+		for _, day := range days {
 			if err := s.checkClosedDay(ctx, store, day.String(), isSparse, &counts); err != nil {
 				return counts, fmt.Errorf("store %s on %s: %w", store.ID, day, err)
 			}

@@ -20,6 +20,8 @@ const (
 	smallStoreCount    = 24
 	smallChainDayCount = 21
 	largeChainDayCount = 3
+	// maxYearBasketsPerDay limits the largest stores of a chain with a last year, whose days then cost no extra time.
+	maxYearBasketsPerDay = 8000
 	// The default basket rate spreads basketBudget over all store-days, within these limits.
 	basketBudget     = 540_000
 	minBasketsPerDay = 400
@@ -46,6 +48,7 @@ type Options struct {
 
 // Run replays days of sales up to the present, with a regional outage, and checks every replica against the oracle.
 func Run(ctx context.Context, options Options) error {
+	hasLastYear := options.DayCount == 0 && options.Chain.StoreCount <= smallStoreCount
 	if options.DayCount == 0 {
 		options.DayCount = largeChainDayCount
 		if options.Chain.StoreCount <= smallStoreCount {
@@ -64,6 +67,12 @@ func Run(ctx context.Context, options Options) error {
 	// 03:00 UTC precedes midnight in every simulated zone, so all stores start on the same business day.
 	start := end.UTC().AddDate(0, 0, -options.DayCount).Truncate(24 * time.Hour).Add(3 * time.Hour)
 	options.hasPair = options.Chain.StoreCount > 1
+	if hasLastYear {
+		start, options.closure = planLastYear(start, end)
+		if hasProfileSizes && options.Chain.BasketsPerDay == 0 {
+			options.maxBasketsPerDay = maxYearBasketsPerDay
+		}
+	}
 	return runSession(ctx, options.ClusterOptions, start, func(s *session) error {
 		var meanBasketCount float64
 		for _, store := range s.Stores {
@@ -71,6 +80,9 @@ func Run(ctx context.Context, options Options) error {
 		}
 		s.printProgress("Replaying %d days at a mean of %.0f baskets per store-day", options.DayCount, meanBasketCount)
 		s.skipPartialDay()
+		if err := s.replayLastYear(ctx); err != nil {
+			return err
+		}
 		if err := s.replayUntil(ctx, end, options.KillAggregator); err != nil {
 			return err
 		}

@@ -39,6 +39,8 @@ type Store struct {
 	UploadCount int
 
 	feed *simulate.Feed
+	// feedEnd, if set, is the time from which feed is not read.
+	feedEnd time.Time
 	// unsent holds the uploads that the gateway has not confirmed.
 	unsent []simulate.Transaction
 	// firstDay is the first day with sales, and firstDayTotals the last control totals sent for it.
@@ -52,6 +54,9 @@ type Store struct {
 // Upload sends the transactions that the tills upload before end. A rejection is an error. After an error, the
 // next call sends them again.
 func (s *Store) Upload(ctx context.Context, end time.Time) error {
+	if !s.feedEnd.IsZero() && end.After(s.feedEnd) {
+		end = s.feedEnd
+	}
 	transactions := s.feed.ReadUntil(end)
 	added := s.Oracle.Record(transactions)
 	if s.audit != nil {
@@ -167,7 +172,7 @@ func (s *Store) getFirstOpenDay(now time.Time) cell.Day {
 	return cell.GetDay(now.Add(-closeDelay).In(s.Location))
 }
 
-// Advance moves every store to end, which must be at most 24 hours after Now.
+// Advance moves every store to end, which must be at most 24 hours after Now unless no store has an upload.
 func (r *Replay) Advance(ctx context.Context, end time.Time) error {
 	r.Now = end
 	err := forEachStore(ctx, r.Stores, func(ctx context.Context, store *Store) error { return store.Advance(ctx, end) })

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
@@ -33,6 +35,10 @@ type ClusterOptions struct {
 	Progress io.Writer
 	// hasPair gives the last store two machines.
 	hasPair bool
+	// closure, if set, is a closure of the whole chain.
+	closure *cell.DayRange
+	// maxBasketsPerDay, unless it is 0, limits the size of each store.
+	maxBasketsPerDay float64
 }
 
 // session is a running cluster with its replay.
@@ -41,6 +47,7 @@ type session struct {
 	analyst            *client.Analyst
 	progress           *log.Logger
 	hasVeryLateUploads bool
+	closure            *cell.DayRange
 }
 
 func (s *session) printProgress(format string, arguments ...any) {
@@ -64,10 +71,17 @@ func runSession(ctx context.Context, options ClusterOptions, start time.Time, ru
 		}
 	}()
 	chain := simulate.NewChain(options.Chain)
+	for index, store := range chain.Stores {
+		chain.Stores[index].BasketsPerDay = min(store.BasketsPerDay, cmp.Or(options.maxBasketsPerDay, store.BasketsPerDay))
+	}
 	fmt.Fprintf(options.Progress, "Starting 3 aggregators and %d gateways in %s\n", len(chain.Stores), directory)
 	startContext, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	file, lastIndex := chain.BuildFile(), len(chain.Stores)-1
+	file.Currency = "USD"
+	if days := options.closure; days != nil {
+		file.Closures = []chainfile.FileClosure{{From: days.First.String(), To: days.Last.String()}}
+	}
 	if options.hasPair {
 		file.Stores[lastIndex].Lanes = localcluster.PairLanes
 	}
@@ -96,7 +110,7 @@ func runSession(ctx context.Context, options ClusterOptions, start time.Time, ru
 	defer analyst.Close()
 	return run(&session{
 		Replay: replay, analyst: analyst, progress: log.New(options.Progress, "", 0),
-		hasVeryLateUploads: options.Chain.VeryLateShare > 0,
+		hasVeryLateUploads: options.Chain.VeryLateShare > 0, closure: options.closure,
 	})
 }
 
