@@ -63,7 +63,7 @@ func writeRanking(table io.Writer, header string, ranking model.Ranking) {
 		writeContribution(table, contribution)
 	}
 	if ranking.OtherCount > 0 {
-		fmt.Fprintf(table, "(%d others)\t%+d\t\n", ranking.OtherCount, ranking.OtherCents)
+		fmt.Fprintf(table, "(%d more)\t%+d\t\n", ranking.OtherCount, ranking.OtherCents)
 	}
 	if ranking.UnattributedCents != 0 {
 		fmt.Fprintf(table, "(unattributed)\t%+d\t\n", ranking.UnattributedCents)
