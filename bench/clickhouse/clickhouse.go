@@ -43,7 +43,7 @@ func (c *comparison) runClickHouse(
 	}
 	model := *c.model
 	model.Shape = p.options.Shape
-	run := &clickHouseRun{configuration: configuration, model: &model, round: model.GetNextRound(model.GetVersion())}
+	run := &clickHouseRun{configuration: configuration, model: &model, round: model.GetFirstRound()}
 	run.server, err = c.startServer(dataDirectory, c.cores)
 	if err != nil {
 		return err

@@ -87,7 +87,13 @@ func (f *stormHourFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.TicketlessShare, "ticketless-share", o.TicketlessShare,
 		"fraction of the stores that have no TLS session ticket at the storm")
 	flags.StringVar(&o.Scenario, "scenario", o.Scenario,
-		"storm, reconnect (no burst from the live stores), steady (no stores) or rename (cluster apply of one name)")
+		"storm, reconnect (no burst from the live stores), steady (no stores), rename (cluster apply of one name), "+
+			"day-close, recall, backlog (a week's), rolling-restart "+
+			"or monday (viewers with open dashboards; locally with --fault kill in three sites)")
+	flags.Float64Var(&o.ViewerScale, "viewer-scale", o.ViewerScale,
+		"multiplies the viewers of the monday scenario, which are 15,000 at 24,000 stores")
+	flags.BoolVar(&o.AcceptsOldWeekRule, "old-week-rule", false,
+		"also accept the answers of 0.6.0 for weekly breakdowns; --node-binary implies it")
 	flags.Float64Var(&o.Rate, "rate", o.Rate, "dashboard queries per second; a page has about six")
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "duration of the untimed queries before the window")
 	flags.DurationVar(&o.Window, "window", o.Window,
@@ -148,6 +154,12 @@ func (f *stormHourFlags) applyPreset(command *cobra.Command) (err error) {
 	if !command.Flags().Changed("offline-stores") {
 		f.options.OfflineStores = f.options.Stores / 4
 	}
+	if f.options.Scenario == stormbench.ScenarioMonday && !command.Flags().Changed("fault") {
+		f.local.Fault = stormbench.FaultKill
+	}
+	if f.options.Scenario == stormbench.ScenarioMonday && f.local.SiteRoundTrips == nil {
+		f.local.SiteRoundTrips = []time.Duration{0, 0, 0}
+	}
 	f.options.Progress = command.ErrOrStderr()
 	f.options.Binary, err = os.Executable()
 	if err != nil {
@@ -168,7 +180,7 @@ func (f *stormHourFlags) printReport(command *cobra.Command, report *stormbench.
 
 func (f *stormHourFlags) newChainCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "chain SYNC_ADDRESS,HTTP_ADDRESS...",
+		Use:   "chain SYNC_ADDRESS,HTTP_ADDRESS[,ZONE]...",
 		Short: "Print the benchmark's chain file, with aggregators agg-0, agg-1, ... at the given addresses",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -179,8 +191,9 @@ func (f *stormHourFlags) newChainCommand() *cobra.Command {
 					return fmt.Errorf("argument %q must be SYNC_ADDRESS,HTTP_ADDRESS, "+
 						"such as agg-0.example.com:7400,agg-0.example.com:7500", argument)
 				}
+				httpAddress, zone, _ := strings.Cut(httpAddress, ",")
 				file.Aggregators = append(file.Aggregators, chainfile.FileAggregator{
-					ID: workload.FormatAggregatorID(index), SyncAddress: syncAddress, HTTPAddress: httpAddress,
+					ID: workload.FormatAggregatorID(index), SyncAddress: syncAddress, HTTPAddress: httpAddress, Zone: zone,
 				})
 			}
 			return yaml.NewEncoder(command.OutOrStdout()).Encode(file)

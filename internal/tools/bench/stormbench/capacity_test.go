@@ -140,7 +140,7 @@ func startIdleCluster(b *testing.B, adjustOptions func(*Options, *LocalOptions))
 	if err := errors.Join(err, local.waitForSums(b.Context())); err != nil {
 		b.Fatal(err)
 	}
-	local.round = local.Model.GetNextRound(slices.Max(versions))
+	local.selectRound(versions)
 	return local
 }
 

@@ -35,7 +35,8 @@ type Target struct {
 	injectFault func()
 	// waitForRepair, unless nil, prolongs the window until it returns.
 	waitForRepair func(ctx context.Context, faultTime time.Time) error
-	// prepareRename is nil unless the aggregators are local.
+	// prepareRename and restartInTurn are nil unless the aggregators are local.
+	restartInTurn func(context.Context) error
 	prepareRename func() (applyChain func(context.Context) error, err error)
 }
 
@@ -43,8 +44,11 @@ type Target struct {
 type Driver struct {
 	Model *workload.Model
 
-	options    Options
-	target     Target
+	options  Options
+	scenario scenario
+	target   Target
+	// newClient returns a client of some of the aggregators.
+	newClient  func(addresses ...string) *client.Analyst
 	httpClient *http.Client
 	sender     sender
 	// historyDigests is nil unless the bulk loader has reported the stores' digests.
@@ -70,7 +74,7 @@ func newDriver(options Options, target Target) (*Driver, error) {
 		return nil, fmt.Errorf("profiles need %d debug addresses, got %d", len(catalog.Aggregators), count)
 	}
 	options.reportProgress("generating %s cells for %d stores", options.Cells, options.Stores)
-	driver := &Driver{options: options, target: target}
+	driver := &Driver{options: options, scenario: scenarios[options.Scenario], target: target}
 	driver.Model, err = workload.NewModel(options.Shape, catalog)
 	if err != nil {
 		return nil, err
@@ -81,8 +85,10 @@ func newDriver(options Options, target Target) (*Driver, error) {
 		addresses = append(addresses, aggregator.HTTPAddress)
 	}
 	driver.sender.checkEvery = int64(options.CheckEvery)
-	driver.sender.analyst = client.NewAnalyst(addresses, token, client.WithTLS(tlsConfig))
-	driver.sender.newAnalyst = client.NewAnalyst(addresses, token, client.WithTLS(tlsConfig))
+	driver.newClient = func(addresses ...string) *client.Analyst {
+		return client.NewAnalyst(addresses, token, client.WithTLS(tlsConfig))
+	}
+	driver.sender.analyst, driver.sender.newAnalyst = driver.newClient(addresses...), driver.newClient(addresses...)
 	directoryQuery := driver.Model.BuildReferenceQuery(workload.Probe, 0).Query
 	directoryQuery.Filter.Store = []string{catalog.Stores[0].ID}
 	driver.sender.directoryQuery = []client.Query{directoryQuery}
@@ -142,12 +148,16 @@ func (d *Driver) sendLastQueries(ctx context.Context, report *Report) error {
 func (d *Driver) checkAnswers(report *Report) {
 	answers, checked := d.sender.answers, d.sender.checkedAnswers
 	oracle := check.NewOracle(d.Model)
+	oracle.AcceptsOldWeekRule = d.options.AcceptsOldWeekRule
 	d.options.reportProgress("checking the versions and totals of %d answers", len(answers))
 	failures := oracle.FindWrongTotals(answers, d.round.Single)
 	failures = append(failures, check.FindVersionRegressions(answers, d.Model.Stores)...)
 	d.options.reportProgress("checking %d answers in full", len(checked))
 	failures = append(failures, oracle.FindWrongAnswers(checked, d.round.Single)...)
+	failures = slices.Concat(failures, d.findWrongExtracts(oracle),
+		oracle.FindWrongFeedDays(d.sender.feedDays, d.round.Single))
 	report.AnswerCount, report.CheckedAnswerCount = len(answers), len(checked)
+	report.FeedDayCount = len(d.sender.feedDays)
 	report.WrongAnswerCount, report.WrongAnswers = len(failures), listDistinctErrors(failures)
 }
 
@@ -165,7 +175,7 @@ func (d *Driver) measureRefresh(ctx context.Context, report *Report) (err error)
 }
 
 func (d *Driver) newSchedule(rate float64) *workload.Schedule {
-	return d.Model.NewSchedule(d.options.Mix, d.Model.GetReleaseDay(d.round.Storm), rate)
+	return d.Model.NewSchedule(d.options.Mix, d.round.Today, rate)
 }
 
 // readVersions returns each store's current version of the model.
@@ -204,7 +214,7 @@ func (d *Driver) buildScripts(versions []uint64, report *Report) ([]storehost.Sc
 		}
 		script := &scripts[store]
 		script.BundleDirectory = filepath.Join(d.target.InitDirectory, "stores", model.Catalog.Stores[store].ID)
-		script.IsOffline = model.IsOffline(store) && d.options.Scenario != ScenarioRename
+		script.IsOffline = d.isOffline(store)
 		script.LacksTickets = model.LacksTickets(store)
 		summary := model.BuildSummary(store, model.GetVersion(), d.getHistoryDigest(store))
 		if versions[store] > summary.Version {
@@ -246,9 +256,4 @@ func (d *Driver) getHistoryDigest(store chain.StoreCode) uint64 {
 		return d.historyDigests[store]
 	}
 	return d.Model.ComputeHistoryDigest(store)
-}
-
-// isInStorm reports whether store releases when the storm starts.
-func (d *Driver) isInStorm(store chain.StoreCode) bool {
-	return !d.Model.Profiles[store].IsDisconnected && (d.options.Scenario == ScenarioStorm || d.Model.IsOffline(store))
 }

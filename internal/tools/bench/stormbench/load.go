@@ -66,21 +66,33 @@ type sender struct {
 	samples        []sample
 	answers        []*check.Answer
 	checkedAnswers []*check.Answer
+	extracts       []extractFile
+
+	// Only the one reader of the change feed uses these.
+	feedCursor  string
+	feedHasMore bool
+	feedDays    []check.FeedDay
 }
 
 // sendQuery runs query in the background. onAnswer, unless nil, receives the answer to a query that is not a page.
 func (s *sender) sendQuery(
 	ctx context.Context, query *workload.Query, scheduled time.Time, onAnswer func(*check.Answer),
 ) {
-	s.inFlight.Go(func() {
-		timing := sample{Query: query, scheduled: scheduled, sendDelay: time.Since(scheduled)}
-		if err := s.sendTimedQuery(ctx, &timing, onAnswer); err != nil {
-			timing.setRefusal(err, time.Since(scheduled))
-		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.samples = append(s.samples, timing)
-	})
+	s.inFlight.Go(func() { s.sendAndRecord(ctx, query, scheduled, onAnswer) })
+}
+
+// sendAndRecord is sendQuery in the foreground. It reports whether the query had a reply.
+func (s *sender) sendAndRecord(
+	ctx context.Context, query *workload.Query, scheduled time.Time, onAnswer func(*check.Answer),
+) bool {
+	timing := sample{Query: query, scheduled: scheduled, sendDelay: time.Since(scheduled)}
+	if err := s.sendTimedQuery(ctx, &timing, onAnswer); err != nil {
+		timing.setRefusal(err, time.Since(scheduled))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.samples = append(s.samples, timing)
+	return timing.refusal == nil
 }
 
 func (s *sender) sendTimedQuery(ctx context.Context, timing *sample, onAnswer func(*check.Answer)) (err error) {
@@ -88,14 +100,23 @@ func (s *sender) sendTimedQuery(ctx context.Context, timing *sample, onAnswer fu
 	if s.inFlightCount.Add(1) > maxQueriesInFlight {
 		return errTooManyInFlight
 	}
-	isChecked := s.selectForCheck()
-	if timing.Kind == workload.Page {
-		timing.page, err = s.fetchPage(ctx, timing.Query, isChecked)
-		timing.latency = time.Since(timing.scheduled)
-		return err
+	switch timing.Kind {
+	case workload.Page:
+		timing.page, err = s.fetchPage(ctx, timing.Query, s.selectForCheck())
+	case workload.Extract:
+		err = s.fetchExtract(ctx, timing.Query)
+	case workload.Changes:
+		err = s.fetchChanges(ctx)
+	default:
+		return s.sendSingleQuery(ctx, timing, onAnswer)
 	}
+	timing.latency = time.Since(timing.scheduled)
+	return err
+}
+
+func (s *sender) sendSingleQuery(ctx context.Context, timing *sample, onAnswer func(*check.Answer)) (err error) {
 	var answer *check.Answer
-	answer, timing.serverTiming, err = s.runSingleQuery(ctx, timing.Query, isChecked)
+	answer, timing.serverTiming, err = s.runSingleQuery(ctx, timing.Query, s.selectForCheck())
 	if err != nil {
 		return err
 	}

@@ -198,12 +198,11 @@ func (l *Local) waitForCompleteSums(ctx context.Context) error {
 	const requiredPollCount = 10
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
-	mayBeBuilding := func(r reading) bool { return r.time.IsZero() || r.pendingSumFileCount > 0 }
 	for pollCount := 0; pollCount < requiredPollCount; pollCount++ {
 		if err := storehost.SleepUntil(ctx, time.Now().Add(sumsPollInterval)); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(l.readUsage(ctx), mayBeBuilding) {
+		if slices.ContainsFunc(l.readUsage(ctx), reading.mayBeBuilding) {
 			pollCount = -1
 		}
 	}

@@ -13,24 +13,17 @@ import (
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 )
 
-// The values of Options.Scenario.
-const (
-	// ScenarioStorm reconnects the offline stores while every live store releases an hour.
-	ScenarioStorm = "storm"
-	// ScenarioReconnect is ScenarioStorm without the live stores' burst.
-	ScenarioReconnect = "reconnect"
-	// ScenarioSteady has queries and no stores.
-	ScenarioSteady = "steady"
-	// ScenarioRename renames one store with cluster apply, while all stores are connected and release nothing.
-	ScenarioRename = "rename"
-)
-
 // Options configures the load.
 type Options struct {
 	workload.Shape
 	Scenario string `json:"scenario"`
 	// Rate is the number of dashboard queries a second. At 0 there are no dashboard or long queries.
 	Rate float64 `json:"rate"`
+	// ViewerScale multiplies the viewers of ScenarioMonday, which are proportional to the stores. That scenario uses Rate
+	// only to omit them at 0.
+	ViewerScale float64 `json:"viewer_scale"`
+	// AcceptsOldWeekRule makes the oracle also accept the rule of 0.6.0 for weekly breakdowns.
+	AcceptsOldWeekRule bool `json:"-"`
 	// Window is the shortest duration of the measured queries. The storm starts after a quarter of it.
 	Window time.Duration `json:"-"`
 	// WarmUp is the duration of the queries before the window. Their answers are checked but not timed.
@@ -91,7 +84,7 @@ func GetPreset(name string) (Options, LocalOptions, error) {
 			},
 			OfflineStores: 600, ReturnsPerRelease: 20, Mix: workload.PageMix, HasUnevenVersions: true, TicketlessShare: 0.25,
 		},
-		Scenario: ScenarioStorm, Rate: 200, CheckEvery: 1,
+		Scenario: ScenarioStorm, Rate: 200, ViewerScale: 1, CheckEvery: 1,
 		Window: 20 * time.Second, WarmUp: 2 * time.Second, ProfileDuration: 2 * time.Second, Progress: io.Discard,
 	}
 	local := LocalOptions{Aggregators: 3, Fault: FaultNone, CoresPerAggregator: 4, UsesTLS: true}
@@ -110,11 +103,14 @@ func GetPreset(name string) (Options, LocalOptions, error) {
 	return options, local, nil
 }
 
+const maxViewerScale = 100
+
 func (o *Options) validate() error {
 	switch {
-	case !slices.Contains([]string{ScenarioStorm, ScenarioReconnect, ScenarioSteady, ScenarioRename}, o.Scenario):
-		return fmt.Errorf("scenario=%q must be %s, %s, %s or %s",
-			o.Scenario, ScenarioStorm, ScenarioReconnect, ScenarioSteady, ScenarioRename)
+	case !slices.Contains(ListScenarios(), o.Scenario):
+		return fmt.Errorf("scenario=%q must be one of %s", o.Scenario, strings.Join(ListScenarios(), ", "))
+	case !(o.ViewerScale > 0 && o.ViewerScale <= maxViewerScale):
+		return fmt.Errorf("viewer_scale=%g must be above 0 and at most %d", o.ViewerScale, maxViewerScale)
 	case !(o.Rate >= 0 && o.Rate <= maxRate):
 		return fmt.Errorf("rate=%g must be from 0 to %d", o.Rate, maxRate)
 	case o.MachineNumber < 0 || o.MachineNumber > o.StoreMachines && o.Scenario != ScenarioSteady:

@@ -48,15 +48,29 @@ func (s *sender) refreshDirectories(ctx context.Context) error {
 	return nil
 }
 
+// learnVersionLists gives analyst, and not newAnalyst, each aggregator's current version list, which its later requests
+// name. The client takes idle nodes in turn, so a few rounds reach all of them.
+func (d *Driver) learnVersionLists(ctx context.Context) error {
+	const roundCount = 4
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	chainQuery := []client.Query{d.Model.BuildReferenceQuery(workload.Probe, 0).Query}
+	for range roundCount * len(d.Model.Catalog.Aggregators) {
+		if _, err := d.sender.analyst.QueryBatch(ctx, chainQuery, nil); err != nil && !isOverloaded(err) {
+			return fmt.Errorf("read the version lists: %w", err)
+		}
+	}
+	return nil
+}
+
 func (s *sender) fetchPage(ctx context.Context, query *workload.Query, isChecked bool) (_ *receivedPage, err error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	analyst, last := s.analyst, &receivedPage{}
-	if query.IsFromNewClient {
-		analyst = s.newAnalyst
-	}
 	if value, found := s.lastPages.Load(query); found {
 		last = value.(*receivedPage)
+	} else if query.IsFromNewClient {
+		analyst = s.newAnalyst
 	}
 	page := &receivedPage{query: query, isChecked: isChecked, sent: time.Now()}
 	page.encoded, err = analyst.FetchBatch(ctx, query.Batch, last.entityTag)
@@ -135,8 +149,8 @@ func (s *sender) decodeSamples() {
 // virtual machine, page faults otherwise take a third of a request's CPU time.
 func prefaultHeap(options *Options) {
 	const queriesPerPage, bytesPerStore, chunkBytes, maxBytes = 6.5, 3.5, 64 << 20, 12 << 30
-	if options.Mix == workload.QueryMix || options.Mix == workload.ManagerMix { // Most of their replies are not kept.
-		return
+	if options.Mix == workload.QueryMix || options.Mix == workload.ManagerMix || scenarios[options.Scenario].hasViewers {
+		return // Most of their replies are not kept.
 	}
 	pageCount := options.Rate / queriesPerPage * (options.WarmUp + options.Window).Seconds()
 	chunks := make([][]byte, int(min(pageCount*bytesPerStore*float64(options.Stores), maxBytes)/chunkBytes))

@@ -15,9 +15,8 @@ import (
 // openPageConcurrency is the number of first loads in flight for each aggregator.
 const openPageConcurrency = 4
 
-// loadOpenPages loads each page that schedule polls, so that its first poll has an entity tag.
-func (d *Driver) loadOpenPages(ctx context.Context, schedule *workload.Schedule) error {
-	pages := schedule.ListOpenPages()
+// loadOpenPages loads each page that will be polled, so that its first poll has an entity tag.
+func (d *Driver) loadOpenPages(ctx context.Context, pages []*workload.Query) error {
 	if len(pages) == 0 {
 		return nil
 	}

@@ -60,7 +60,7 @@ func (d *Driver) searchRate(ctx context.Context, report *Report) error {
 
 func (d *Driver) runRateStep(ctx context.Context, rate float64) (RateStep, error) {
 	schedule := d.newSchedule(rate)
-	if err := d.loadOpenPages(ctx, schedule); err != nil {
+	if err := d.loadOpenPages(ctx, schedule.ListOpenPages()); err != nil {
 		return RateStep{}, err
 	}
 	before := d.readUsage(ctx)

@@ -24,13 +24,15 @@ func (l *Local) prepareRename() (applyChain func(context.Context) error, err err
 		l.cluster.WriteChainFile()
 }
 
-// measureRename applies the edit at the storm's time, and returns at end or once every store has installed it.
-func (w *window) measureRename(ctx context.Context, end time.Time) (*RenameReport, error) {
+// measureRename applies the edit at the storm's time, and returns at the window's end or once every store has
+// installed it.
+func (w *window) measureRename(ctx context.Context) error {
+	end := w.start.Add(w.options.Window)
 	ctx, cancel := context.WithDeadline(ctx, end.Add(storehost.AckTimeout))
 	defer cancel()
 	applyChain, err := w.target.prepareRename()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	readTrafficAt := func(due time.Time) (storehost.Traffic, error) {
 		if err := storehost.SleepUntil(ctx, due); err != nil {
@@ -40,11 +42,11 @@ func (w *window) measureRename(ctx context.Context, end time.Time) (*RenameRepor
 	}
 	before, err := readTrafficAt(w.stormStart)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	start := time.Now()
 	if err := applyChain(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	report := &RenameReport{StoreCount: w.fleet.StoreCount, ApplyMs: toMilliseconds(time.Since(start))}
 	after, err := readTrafficAt(time.Now())
@@ -52,12 +54,12 @@ func (w *window) measureRename(ctx context.Context, end time.Time) (*RenameRepor
 		after, err = readTrafficAt(time.Now().Add(probeInterval))
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	report.InstalledMs, report.ReceivedBytes = toMilliseconds(time.Since(start)), after.ReceivedBytes-before.ReceivedBytes
 	w.atStormEnd = w.readUsage(ctx)
-	w.isDrained.Store(true)
 	after, err = readTrafficAt(end) // A store replaces its standby connection only at a heartbeat.
 	report.DialCount = after.DialCount - before.DialCount
-	return report, err
+	w.rename = report
+	return err
 }

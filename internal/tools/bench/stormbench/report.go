@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -47,6 +49,9 @@ type Report struct {
 	MeanParts      LatencyParts                `json:"mean_parts_ms"`
 	TailParts      LatencyParts                `json:"tail_parts_ms"`
 	SlowestPages   []SlowPage                  `json:"slowest_pages,omitempty"`
+	Viewers        map[string]ViewerFigures    `json:"viewers,omitempty"`
+	Current        Latencies                   `json:"current_after_drain,omitzero"`
+	Restarts       []NodeRestart               `json:"restarts,omitempty"`
 	RateSteps      []RateStep                  `json:"rate_steps,omitempty"`
 
 	WrongAnswers []string `json:"wrong_answers,omitempty"`
@@ -72,6 +77,7 @@ type Report struct {
 	UnchangedPageCount  int     `json:"unchanged_page_count"`
 	AnswerCount         int     `json:"answer_count"`
 	CheckedAnswerCount  int     `json:"checked_answer_count"`
+	FeedDayCount        int     `json:"feed_day_count,omitempty"`
 	WrongAnswerCount    int     `json:"wrong_answer_count"`
 	RefusedCount        int     `json:"refused_count"`
 	ExclusionCount      int     `json:"exclusion_count"`
@@ -89,6 +95,8 @@ type LocalReport struct {
 	RestartMs        float64 `json:"restart_ms,omitempty"`
 	RebuildMs        float64 `json:"rebuild_ms,omitempty"`
 	RebuildMBPerS    float64 `json:"rebuild_mb_per_s,omitempty"`
+	// ReadyMs has the time from start to /readyz of each node of a rolling restart.
+	ReadyMs []float64 `json:"ready_ms,omitempty"`
 	// ReplacedMs and ReplacedSumsMs count from the end of replace_after.
 	ReplacedMs     float64 `json:"replaced_ms,omitempty"`
 	ReplacedSumsMs float64 `json:"replaced_sums_ms,omitempty"`
@@ -173,10 +181,31 @@ func (r *Report) CheckAnswers() error {
 
 // FormatSummary returns the main figures on one line.
 func (r *Report) FormatSummary() string {
-	return fmt.Sprintf("rate=%g page_rate=%g page_p50_ms=%g page_p99_ms=%g refused=%d wrong=%d/%d page_cpu_ms=%g "+
+	summary := fmt.Sprintf("rate=%g page_rate=%g page_p50_ms=%g page_p99_ms=%g refused=%d wrong=%d/%d page_cpu_ms=%g "+
 		"drain_ms=%g visibility_p99_ms=%g runtime_mb=%.0f mean_page_bytes=%d generator_cores=%g send_delay_p99_ms=%g",
 		r.Options.Rate, r.PageRate, r.PageP50Ms, r.PageP99Ms, r.RefusedCount, r.WrongAnswerCount, r.AnswerCount, r.PageCPUMs,
 		r.DrainMs, r.VisibilityP99Ms, r.RuntimeMB, r.MeanPageBytes, r.GeneratorCores, r.SendDelayP99Ms)
+	if r.Options.Scenario != ScenarioStorm {
+		summary += " scenario=" + r.Options.Scenario
+	}
+	for _, group := range slices.Sorted(maps.Keys(r.Viewers)) {
+		figures := r.Viewers[group]
+		summary += fmt.Sprintf(" %[1]s_p99_ms=%[2]g %[1]s_load_p99_ms=%[3]g %[1]s_refused=%[4]d",
+			group, figures.P99Ms, figures.LoadP99Ms, figures.RefusedCount)
+	}
+	if r.Current.Count > 0 {
+		summary += fmt.Sprintf(" extract_max_ms=%g feed_days=%d current_p99_ms=%g current_max_ms=%g",
+			r.Queries[workload.Extract].MaxMs, r.FeedDayCount, r.Current.P99Ms, r.Current.MaxMs)
+	}
+	if len(r.Restarts) > 0 {
+		var times []float64
+		for _, restart := range r.Restarts {
+			times = append(times, math.Round(restart.FullSpeedMs))
+		}
+		summary += fmt.Sprintf(" full_speed_ms=%s full_speed_max_ms=%g",
+			strings.ReplaceAll(strings.Trim(fmt.Sprint(times), "[]"), " ", ","), slices.Max(times))
+	}
+	return summary
 }
 
 // WriteText writes the report as YAML, with the same names as its JSON form and one line for each flat object.

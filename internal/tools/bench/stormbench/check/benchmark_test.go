@@ -21,7 +21,7 @@ func BenchmarkOracle(b *testing.B) {
 		b.Fatal(err)
 	}
 	oracle := NewOracle(model)
-	versions := slices.Repeat([]uint64{model.GetNextRound(model.GetVersion()).Storm}, model.Stores)
+	versions := slices.Repeat([]uint64{model.GetFirstRound().Storm}, model.Stores)
 	for _, mix := range []string{workload.PageMix, workload.ExploreMix} {
 		b.Run(mix, func(b *testing.B) {
 			schedule := model.NewSchedule(mix, workload.StormDay, 1)

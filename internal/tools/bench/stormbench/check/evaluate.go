@@ -88,6 +88,7 @@ type evaluation struct {
 	now time.Time
 	grain
 	periods []period
+	weeks   weekUse
 	// storeGroups is keyed by the store dimensions' term of Row.Key.
 	storeGroups map[uint64][]*timeline
 	// storeDayCounts is keyed by ownDayCount.groupKey. It is nil unless the query is daily and has category rows.
@@ -109,12 +110,12 @@ type evaluation struct {
 
 // newEvaluation takes the timelines of the stores that query selects.
 func (o *Oracle) newEvaluation(query *client.Query, stores []*timeline) *evaluation {
-	useCount := len(o.model.Templates) * hourCountLimit
+	useCount := (len(o.model.Templates) + workload.SizeClassCount) * hourCountLimit
 	e := &evaluation{
 		Oracle: o, query: query, storeGroups: map[uint64][]*timeline{}, sides: map[comparisonOperand]*expectation{},
 		uses: newSparseArray[templateUse](useCount), terms: make([][]term, useCount),
 	}
-	e.evaluateSide = e.sumRows
+	e.evaluateSide, e.weeks = e.sumRows, o.findWeekUse(query)
 	e.assignRoles()
 	e.hasSlot = e.groupsBy(client.DimensionHour) || e.groupsBy(client.DimensionHourOfDay)
 	e.hasRefundsPaid = query.RefundBasis == "return_date"
@@ -163,6 +164,9 @@ func (e *evaluation) assignRoles() {
 	departmentID := ""
 	if filter.Category != nil {
 		departmentID, e.totalFootfallRule = e.getDepartmentID(e.index.Categories[filter.Category[0]]), countsBaskets
+		if len(filter.Category) > 1 { // They are in one department.
+			e.totalFootfallRule = isUndefined
+		}
 	} else if filter.Department != nil {
 		departmentID, e.totalFootfallRule = filter.Department[0], isUndefined
 	}
@@ -179,7 +183,7 @@ func (e *evaluation) assignRoles() {
 			role.isUnallocated = true
 		case e.getDepartmentID(code) != departmentID:
 			continue
-		case filter.Category != nil && filter.Category[0] != products[code].ID:
+		case filter.Category != nil && !slices.Contains(filter.Category, products[code].ID):
 			if isCategory {
 				continue
 			}
@@ -225,6 +229,9 @@ func (e *evaluation) sumRows(s comparisonOperand) *expectation {
 			days := &e.periods[periodIndex]
 			for index, store := range stores {
 				refunds[index] = e.addStoreDays(s, store, days.DayRange, refunds[index])
+				for useIndex := range e.iterateWeeklyUses(s, store, days.DayRange) {
+					e.uses.get(useIndex).count++
+				}
 			}
 			e.addUsedTemplates()
 			e.sums.drainElements(func(sumIndex int, sum amounts) {

@@ -20,6 +20,8 @@ type Oracle struct {
 	selections  sync.Map // The text of a filter to []chain.StoreCode
 	// storesByKey maps the Row.Key of a result by store to that store.
 	storesByKey map[uint64]chain.StoreCode
+	// AcceptsOldWeekRule also accepts the rule of 0.6.0 for weekly breakdowns. It must be set before the first check.
+	AcceptsOldWeekRule bool
 }
 
 // NewOracle returns the oracle of model.
@@ -71,7 +73,10 @@ func (o *Oracle) projectTemplate(key projectionKey) []cell.Cell {
 		return cells.([]cell.Cell)
 	}
 	sums := newSparseArray[cell.Values](len(o.model.Catalog.Products) * slotCount)
-	for _, c := range o.model.Templates[key.template].ListReleased(key.hourCount) {
+	for _, c := range o.listTemplateCells(key) {
+		if c.View == cell.ViewWeeklyOut {
+			c.Values[cell.ExclusionChange] = 0
+		}
 		if key.hasRefundsPaid && c.View != cell.ViewRefundsPaid {
 			c.Values[cell.RefundCents] = 0
 		}

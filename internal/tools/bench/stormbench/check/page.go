@@ -45,7 +45,13 @@ func (o *Oracle) comparePage(answer *Answer, versions []uint64, now chainTime, p
 		}
 		e := o.newEvaluation(query, stores)
 		e.now = planned
-		if err := e.compareColumns(actual); err != nil {
+		err = e.compareColumns(actual)
+		if err != nil && e.weeks.isOptional {
+			clear(e.sides)
+			e.weeks = weekUse{}
+			err = e.compareColumns(actual)
+		}
+		if err != nil {
 			return fmt.Errorf("query %d by %v: %w", index, query.GroupBy, err)
 		}
 		if allowed := coverage.addQuery(query, stores); !slices.Contains(allowed, actual.Status) {

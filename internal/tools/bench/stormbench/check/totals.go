@@ -62,15 +62,17 @@ func listPageTotals(queries []client.Query, results []*client.Result) []queryTot
 type termsKey struct {
 	from, to, refundBasis, category, department string
 	isByHour, isByProduct                       bool
+	weeks                                       weekUse
 }
 
-func getTermsKey(query *client.Query) termsKey {
+func (o *Oracle) getTermsKey(query *client.Query) termsKey {
 	groupsBy := func(dimension string) bool { return slices.Contains(query.GroupBy, dimension) }
 	return termsKey{
 		query.From, query.To, query.RefundBasis,
 		strings.Join(query.Filter.Category, ","), strings.Join(query.Filter.Department, ","),
 		groupsBy(client.DimensionHour) || groupsBy(client.DimensionHourOfDay),
 		groupsBy(client.DimensionCategory) || groupsBy(client.DimensionDepartment),
+		o.findWeekUse(query),
 	}
 }
 
@@ -88,7 +90,7 @@ func (o *Oracle) FindWrongTotals(answers []*Answer, maxVersion uint64) (failures
 	groups := map[termsKey][]item{}
 	for _, answer := range answers {
 		for index := range answer.totals {
-			key := getTermsKey(answer.totals[index].query)
+			key := o.getTermsKey(answer.totals[index].query)
 			groups[key] = append(groups[key], item{answer, index})
 		}
 	}
@@ -98,9 +100,19 @@ func (o *Oracle) FindWrongTotals(answers []*Answer, maxVersion uint64) (failures
 	for _, group := range groups {
 		for items := range slices.Chunk(group, totalsPerTask) {
 			workers.Go(func() error {
-				checker := o.newTotalsChecker(items[0].answer.totals[items[0].index].query, maxVersion)
+				query := items[0].answer.totals[items[0].index].query
+				checker := o.newTotalsChecker(query, maxVersion)
+				getDailyChecker := sync.OnceValue(func() *totalsChecker {
+					daily := o.newTotalsChecker(query, maxVersion)
+					daily.weeks = weekUse{}
+					return daily
+				})
 				for _, i := range items {
-					if err := checker.checkTotals(&i.answer.totals[i.index], i.answer.Versions); err != nil {
+					err := checker.checkTotals(&i.answer.totals[i.index], i.answer.Versions)
+					if err != nil && checker.weeks.isOptional {
+						err = getDailyChecker().checkTotals(&i.answer.totals[i.index], i.answer.Versions)
+					}
+					if err != nil {
 						failuresByAnswer.Store(i.answer, fmt.Errorf("query %d: %w", i.index, err))
 					}
 				}
@@ -255,6 +267,10 @@ func (c *totalsChecker) sumStore(s comparisonOperand, store *timeline) (total Fi
 			total[refundIndex] += sum.refunds
 			total[footfallIndex] += sum.getFootfall(c.totalFootfallRule)
 		}
+	}
+	for useIndex := range c.iterateWeeklyUses(s, store, c.days) {
+		sum := c.sumTemplate(useIndex)
+		total.add(Figures{salesIndex: sum.sales, footfallIndex: sum.getFootfall(c.totalFootfallRule)})
 	}
 	if c.hasRefundsPaid {
 		return total

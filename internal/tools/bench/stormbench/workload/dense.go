@@ -30,7 +30,7 @@ var denseHourWeights = [hoursPerDay]float64{
 
 // buildTemplates calls build for each variant of each size class, in parallel.
 func buildTemplates(variantCount int, build func(class, variant int) ([]cell.Cell, error)) ([]*Template, error) {
-	templates := make([]*Template, sizeClassCount*variantCount)
+	templates := make([]*Template, SizeClassCount*variantCount)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range slices.Backward(templates) { // The largest classes start first.
@@ -46,10 +46,10 @@ func buildTemplates(variantCount int, build func(class, variant int) ([]cell.Cel
 // buildDenseTemplates draws every category's hourly baskets from a Poisson distribution, with Zipf popularity and
 // log-normal prices.
 func buildDenseTemplates(
-	history History, categories [][]cell.Product, classSizes [sizeClassCount]float64,
+	history History, categories [][]cell.Product, classSizes [SizeClassCount]float64,
 ) ([]*Template, error) {
 	popularity, prices := make([]float64, len(categories[0])), make([]float64, len(categories[0]))
-	priceRandom := history.newRandom(streamTemplate, sizeClassCount, 0)
+	priceRandom := history.newRandom(streamTemplate, SizeClassCount, 0)
 	var harmonicSum float64
 	for rank := range popularity {
 		harmonicSum += 1 / float64(rank+1)

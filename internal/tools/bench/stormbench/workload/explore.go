@@ -40,9 +40,13 @@ func (h History) addExploreDimensions(file *chainfile.File) {
 
 // sampleStoreList returns a uniform sample of store codes, whose length is log-uniform.
 func (h History) sampleStoreList(random *rand.Rand) []int {
+	length := h.sampleListLength(random)
+	return random.Perm(h.Stores)[:length]
+}
+
+func (h History) sampleListLength(random *rand.Rand) int {
 	maxLength := max(min(maxListLength, h.Stores/2), minListLength)
-	length := int(minListLength * math.Pow(float64(maxLength+1)/minListLength, random.Float64()))
-	return random.Perm(h.Stores)[:min(length, h.Stores)]
+	return min(int(minListLength*math.Pow(float64(maxLength+1)/minListLength, random.Float64())), h.Stores)
 }
 
 // buildExplorePage draws a template whose range fits in the history, a uniform position for that range, a store list

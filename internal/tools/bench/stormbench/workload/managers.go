@@ -11,8 +11,8 @@ const (
 	// districtAttribute puts districtStoreCount consecutive stores of one region in each district.
 	districtAttribute  = "district"
 	districtStoreCount = 15
-	// pollInterval is the dashboard's REFRESH_INTERVAL_MS.
-	pollInterval = 5 * time.Second
+	// PollInterval is the dashboard's REFRESH_INTERVAL_MS.
+	PollInterval = 5 * time.Second
 	// navigationShare is the fraction of the requests in which a manager replaces the open page with another view.
 	navigationShare = 0.1
 )
@@ -28,10 +28,10 @@ func addDistricts(file *chainfile.File) {
 }
 
 // ListOpenPages returns the pages that the schedule polls in turn. There are as many as make its rate at one poll per
-// pollInterval. Only ManagerMix has any.
+// PollInterval. Only ManagerMix has any.
 func (s *Schedule) ListOpenPages() []*Query {
 	if s.mix == ManagerMix && s.openPages == nil {
-		for queryCount := 0; float64(queryCount) < s.dashboardRate*pollInterval.Seconds(); {
+		for queryCount := 0; float64(queryCount) < s.dashboardRate*PollInterval.Seconds(); {
 			page := s.buildManagerPage()
 			s.openPages, queryCount = append(s.openPages, page), queryCount+page.CountQueries()
 		}

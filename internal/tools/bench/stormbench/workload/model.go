@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
-// sizeClassCount is the number of store sizes for which templates exist.
-const sizeClassCount = 16
+// SizeClassCount is the number of store sizes for which templates exist.
+const SizeClassCount = 16
 
 // maxPriceShift bounds StoreDay.PriceShift, in cents.
 const maxPriceShift = 32
@@ -27,6 +28,7 @@ const (
 	streamExploreChain
 	streamVersions
 	streamTickets
+	streamViewers
 )
 
 // Template is one day of cells, ascending, with Day 0.
@@ -73,8 +75,11 @@ type Model struct {
 	Profiles []Profile
 
 	variantCount int
-	// sizeRanks[store] is the store's rank by size, scaled to [0, 2*sizeClassCount).
+	// sizeRanks[store] is the store's rank by size, scaled to [0, 2*SizeClassCount).
 	sizeRanks []uint8
+	// recallVersion is 0 except in a result of WithRecall.
+	recallVersion      uint64
+	getWeeklyTemplates func() []*Template
 }
 
 // NewModel builds the templates of shape. catalog must be compiled from the chain file of BuildChainFile.
@@ -104,14 +109,17 @@ func NewModel(shape Shape, catalog *chain.Catalog) (*Model, error) {
 				"use the same data flags for every step", store.ID, shape.Days, shape.Seed)
 		}
 	}
-	var classSizes [sizeClassCount]float64
+	var classSizes [SizeClassCount]float64
 	model.sizeRanks, classSizes = classifyStores(simulated.Stores, shape.BasketsPerStore)
 	if shape.Cells == DenseCells {
 		model.Templates, err = buildDenseTemplates(shape.History, categories, classSizes)
 	} else {
 		model.Templates, err = buildFoldedTemplates(shape.History, catalog, categories, classSizes)
 	}
-	model.variantCount = len(model.Templates) / sizeClassCount
+	model.variantCount = len(model.Templates) / SizeClassCount
+	model.getWeeklyTemplates = sync.OnceValue(func() []*Template {
+		return model.buildWeeklyTemplates(categories, classSizes)
+	})
 	return model, err
 }
 
@@ -130,16 +138,16 @@ func NewStandaloneModel(shape Shape) (*Model, error) {
 
 // classifyStores splits stores into size classes of equal count, and returns each class's mean size relative to
 // meanBaskets.
-func classifyStores(stores []simulate.Store, meanBaskets int) (sizeRanks []uint8, classSizes [sizeClassCount]float64) {
+func classifyStores(stores []simulate.Store, meanBaskets int) (sizeRanks []uint8, classSizes [SizeClassCount]float64) {
 	order := make([]int, len(stores))
 	for index := range order {
 		order[index] = index
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(stores[a].BasketsPerDay, stores[b].BasketsPerDay) })
 	sizeRanks = make([]uint8, len(stores))
-	var storeCounts [sizeClassCount]float64
+	var storeCounts [SizeClassCount]float64
 	for rank, store := range order {
-		sizeRanks[store] = uint8(rank * 2 * sizeClassCount / len(stores))
+		sizeRanks[store] = uint8(rank * 2 * SizeClassCount / len(stores))
 		classSizes[sizeRanks[store]/2] += stores[store].BasketsPerDay / float64(meanBaskets)
 		storeCounts[sizeRanks[store]/2]++
 	}
@@ -174,7 +182,7 @@ func (m *Model) GetStoreDay(store chain.StoreCode, day cell.Day) StoreDay {
 	if m.Cells == DenseCells {
 		// The variants differ, because a doubled template would have only even values.
 		secondVariant := (firstVariant + 1 + int(bits>>16&0xffff)*(m.variantCount-1)>>16) % m.variantCount
-		storeDay.Templates[1], storeDay.TemplateCount = min((rank+1)/2, sizeClassCount-1)*m.variantCount+secondVariant, 2
+		storeDay.Templates[1], storeDay.TemplateCount = min((rank+1)/2, SizeClassCount-1)*m.variantCount+secondVariant, 2
 	}
 	return storeDay
 }

@@ -1,7 +1,7 @@
 // Prints a seeded sample of views, one JSON object to a line, with the batch that the dashboard's own modules build for
 // each. Standard input is a reply of GET /v1/catalog. Filter ids are placeholders, which pages.go replaces.
-// The arguments are the mix and the number of views. The mix is dashboard, managers, or explore, whose views have custom
-// dates that end yesterday. templates.go describes the output.
+// The arguments are the mix and the number of views. The mix is dashboard, managers, explore, whose views have custom
+// dates that end yesterday, or monday, whose views have a role. templates.go describes the output.
 
 import { createHash } from 'node:crypto';
 import { readFileSync } from 'node:fs';
@@ -47,6 +47,8 @@ const MANAGER_LOCATION_DRILLS = [
   [0.2, { 'attribute.district': 'id', location_level: 'store' }],
 ];
 const MAX_EXPLORE_DAYS = 366;
+const MAX_SUPPLIER_WEEKS = 104;
+const ROLES = ['store_manager', 'district_manager', 'analyst', 'analyst', 'supplier', 'wallboard'];
 const [mix, viewCount] = process.argv.slice(2);
 const isExploreMix = mix === 'explore';
 const DRILLS_BY_MIX = {
@@ -81,7 +83,40 @@ function drawCustomPeriods(catalog) {
 }
 
 /** @param {Catalog} catalog */
-function drawView(catalog) {
+function drawSupplierPeriods(catalog) {
+  const dayCount = 7 * Math.floor((MAX_SUPPLIER_WEEKS + 1) ** drawUniform());
+  return { from: addDays(catalog.latestDay, -dayCount), to: addDays(catalog.latestDay, -1) };
+}
+
+/**
+ * Returns the view changes of a viewer of the monday mix. They override the other draws.
+ * @param {Catalog} catalog
+ * @param {string} role
+ */
+function drawRoleChanges(catalog, role) {
+  switch (role) {
+    case 'store_manager':
+      return { store: 'id', location_level: 'store', compare: 'both' };
+    case 'district_manager':
+      return { store: 'list', location_level: 'store' };
+    case 'supplier': {
+      const category = Array(drawElement([2, 3, 4, 5])).fill('id');
+      return { department: '', category, product_level: 'category', ...drawSupplierPeriods(catalog) };
+    }
+    case 'wallboard':
+      return { ...drawDrill(LOCATION_DRILLS.slice(0, 2)), range: drawElement(['today', 'week_to_date', 'last_week']) };
+  }
+  const compare = drawElement(drawElement([['364', 'both'], ['7', 'previous', 'none']]));
+  if (drawUniform() < 0.5) return { ...drawDrill(LOCATION_DRILLS), compare };
+  const locationDrill = drawUniform() < 0.3 ? { store: 'list', other_stores: 'shown' } : drawDrill(LOCATION_DRILLS);
+  return { ...locationDrill, ...drawCustomPeriods(catalog), compare };
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {string | undefined} role
+ */
+function drawView(catalog, role) {
   const changes = {};
   for (const [name, [defaultValue, ...values]] of Object.entries(CHOICES)) {
     const isChanged = drawUniform() < (CHANGE_PROBABILITIES[name] ?? DEFAULT_CHANGE_PROBABILITY);
@@ -90,8 +125,9 @@ function drawView(catalog) {
   for (const hierarchy of [LOCATIONS, PRODUCTS]) {
     if (drawUniform() < 0.4) changes[`${hierarchy.name}_level`] = drawElement(listLevels(catalog, hierarchy).slice(1));
   }
-  const locationDrill = drawDrill(DRILLS_BY_MIX[mix]);
+  const locationDrill = role ? {} : drawDrill(DRILLS_BY_MIX[mix]);
   let view = applyChanges('', { ...changes, ...locationDrill, ...drawDrill(PRODUCT_DRILLS) });
+  if (role) view = applyChanges(view, drawRoleChanges(catalog, role));
   if (isExploreMix) view = applyChanges(view, drawCustomPeriods(catalog));
   for (const hierarchy of [LOCATIONS, PRODUCTS]) {
     if (drawUniform() >= DEFAULT_CHANGE_PROBABILITY) continue;
@@ -106,7 +142,8 @@ const problemStoreIDs = Array(15).fill('id');
 /** @type {Map<string, number>} */
 const queryIndexes = new Map();
 for (let index = 0; index < Number(viewCount); index++) {
-  const view = index === 0 && mix === 'dashboard' ? '' : drawView(catalog);
+  const role = mix === 'monday' ? ROLES[index % ROLES.length] : undefined;
+  const view = index === 0 && mix === 'dashboard' ? '' : drawView(catalog, role);
   const queries = buildQueries(resolveView(parseView(view), catalog), catalog, problemStoreIDs);
   // The page orders shares by their amounts. The mix orders by the share, which reads every store, so that its
   // figures stay comparable across releases.
@@ -119,6 +156,7 @@ for (let index = 0; index < Number(viewCount); index++) {
   // The dates are only in the queries, where they are moved.
   const undatedView = applyChanges(view, { from: '', to: '' });
   const line = { view: undatedView, new_queries: [], query_indexes: [] };
+  if (role) Object.assign(line, { role, is_custom: view !== undatedView });
   for (const query of JSON.parse(encodeBatch(queries, catalog)).queries) {
     const text = JSON.stringify(query);
     if (!queryIndexes.has(text)) {

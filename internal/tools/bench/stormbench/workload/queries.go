@@ -24,6 +24,9 @@ const (
 	FullRange Kind = "full_range"
 	// Probe is the cheapest query that reports every store's version.
 	Probe Kind = "probe"
+	// Extract is a Parquet export, and Changes one page of the change feed.
+	Extract Kind = "extract"
+	Changes Kind = "changes"
 )
 
 // IsDashboard reports whether the kind is Page or one of Q1 to Q5.
@@ -65,6 +68,9 @@ type Query struct {
 	IsPolled bool
 	// IsFromNewClient is set for a page whose client knows no earlier version list.
 	IsFromNewClient bool
+	// Viewer is nil except in a page of an Audience, in which IsLongCustom marks a custom range of over a quarter.
+	Viewer       *Viewer
+	IsLongCustom bool
 }
 
 // CountQueries returns the number of queries in the request.

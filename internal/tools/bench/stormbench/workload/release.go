@@ -31,6 +31,9 @@ func (m *Model) ListReturns(store chain.StoreCode, version uint64) []Return {
 		if release == m.GetVersion()+1 {
 			returnCount += m.Corrections
 		}
+		if release == m.recallVersion {
+			returnCount += recallReturnCount
+		}
 		random := m.newRandom(streamReturns, uint64(store), release)
 		for range returnCount {
 			day := m.GetReleaseDay(release) - 1 - cell.Day(random.IntN(min(returnWindowDays, m.Days)))
@@ -77,6 +80,7 @@ func (m *Model) ListChanges(store chain.StoreCode, fromVersion, toVersion uint64
 		added = m.AppendHours(added, store, day,
 			m.CountReleasedHours(store, day, fromVersion), m.CountReleasedHours(store, day, toVersion))
 	}
+	added = m.appendWeeklyCells(added, store, fromVersion, toVersion)
 	changes := slices.AppendSeq(make([]Change, 0, len(revised)+len(added)), maps.Values(revised))
 	changes = slices.DeleteFunc(changes, func(change Change) bool { return change.Old == change.Values })
 	for _, c := range added {

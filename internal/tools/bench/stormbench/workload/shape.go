@@ -112,19 +112,3 @@ func (s Shape) IsOffline(store chain.StoreCode) bool { return int(store) < s.Off
 func (s Shape) LacksTickets(store chain.StoreCode) bool {
 	return float64(s.hashKey(streamTickets, uint64(store), 0)>>11)/(1<<53) < s.TicketlessShare
 }
-
-// OfflineHours is the number of releases that an offline store sends when it reconnects.
-const OfflineHours = 9
-
-// Round holds the versions of one storm. Before the storm, offline stores are at Offline and live stores at Live.
-// In the storm, all stores reach Storm, and a few live stores go on to Single, one at a time.
-type Round struct{ Offline, Live, Storm, Single uint64 }
-
-// GetNextRound returns the first Round whose storm has not started, given a chain's highest store version.
-func (h History) GetNextRound(highestVersion uint64) Round {
-	const roundHours = OfflineHours + 2
-	start := h.GetVersion() + (highestVersion-h.GetVersion()+1)/roundHours*roundHours
-	return Round{
-		Offline: start + 1, Live: start + OfflineHours, Storm: start + OfflineHours + 1, Single: start + roundHours,
-	}
-}

@@ -9,7 +9,8 @@ import (
 	"github.com/storesum/storesum/client"
 )
 
-// templateFiles holds the output of pages.mjs for each mix of pages. Those of PageMix and ExploreMix are frozen.
+// templateFiles holds the output of pages.mjs for each mix of pages. Those of PageMix, ExploreMix and the
+// Monday morning are frozen.
 // TestPagesEqualTheDashboard fails if another is out of date, and rewrites it under -update.
 //
 //go:embed *.jsonl.gz
@@ -22,11 +23,16 @@ type pageTemplate struct {
 	// view is the query string of the page's URL, without custom dates.
 	view    string
 	queries []*client.Query
+	// Only mondayTemplates have role and isCustom, which marks custom dates.
+	role     Role
+	isCustom bool
 }
 
 // templateLine is one line of a template file. Most queries occur in many views, so a file has each one once.
 type templateLine struct {
-	View string `json:"view"`
+	View     string `json:"view"`
+	Role     Role   `json:"role"`
+	IsCustom bool   `json:"is_custom"`
 	// NewQueries extends the list of the file's queries, into which QueryIndexes points.
 	NewQueries   []*client.Query `json:"new_queries"`
 	QueryIndexes []int           `json:"query_indexes"`
@@ -35,6 +41,7 @@ type templateLine struct {
 var templateLoaders = map[string]func() []pageTemplate{
 	PageMix: newTemplateLoader(PageMix), DashboardMix: newTemplateLoader(DashboardMix),
 	ExploreMix: newTemplateLoader(ExploreMix), ManagerMix: newTemplateLoader(ManagerMix),
+	mondayTemplates: newTemplateLoader(mondayTemplates),
 }
 
 func newTemplateLoader(mix string) func() []pageTemplate {
@@ -62,7 +69,7 @@ func readTemplates(mix string) (templates []pageTemplate) {
 			panic(err)
 		}
 		queries = append(queries, line.NewQueries...)
-		template := pageTemplate{view: line.View}
+		template := pageTemplate{view: line.View, role: line.Role, isCustom: line.IsCustom}
 		for _, index := range line.QueryIndexes {
 			template.queries = append(template.queries, queries[index])
 		}

@@ -46,7 +46,7 @@ func TestDeltasJoinOntoHistory(t *testing.T) {
 
 func TestDenseStormSizes(t *testing.T) {
 	model := workloadtest.NewModel(t, workload.DenseCells)
-	round := model.GetNextRound(model.GetVersion())
+	round := model.GetFirstRound()
 	if count := len(model.ListChanges(0, round.Offline, round.Storm)); count != 4500 {
 		t.Errorf("an offline store sends %d cells, expected 4500", count)
 	}
@@ -54,7 +54,10 @@ func TestDenseStormSizes(t *testing.T) {
 	if count != 500+model.ReturnsPerRelease {
 		t.Errorf("a live store sends %d cells, expected 500 and %d returns", count, model.ReturnsPerRelease)
 	}
-	if model.GetNextRound(round.Live) != round || model.GetNextRound(round.Storm).Offline <= round.Single {
+	findRound := func(version uint64) workload.Round {
+		return model.FindRound(workload.RoundKind{BacklogHours: workload.OfflineHours}, []uint64{version})
+	}
+	if findRound(round.Offline) != round || findRound(round.Storm).Offline <= round.Single {
 		t.Errorf("round %+v must last until its storm starts, and the next must follow it", round)
 	}
 }
@@ -136,8 +139,8 @@ func TestExplorePagesVary(t *testing.T) {
 	}
 }
 
-// The oracle has no rule for weekly breakdowns, whose use differs between builds.
-func TestTemplatesHaveNoWeeklyCells(t *testing.T) {
+// The history consists of these templates, and the oracle expects no weekly breakdown in it.
+func TestDailyTemplatesHaveNoWeeklyCells(t *testing.T) {
 	for index, template := range workloadtest.NewModel(t, workload.FoldedCells).Templates {
 		if slices.ContainsFunc(template.Cells, func(c cell.Cell) bool { return c.View.IsWeekly() }) {
 			t.Errorf("template %d has a weekly cell", index)
