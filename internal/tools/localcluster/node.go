@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -40,6 +41,8 @@ type Node struct {
 	Environment []string
 	// Binary is the path of the executable.
 	Binary string
+	// Launcher, unless empty, is a command that precedes Binary and executes it in its own process.
+	Launcher []string
 
 	buildArguments func() []string
 	// authorityPath is empty unless the node serves HTTP with TLS.
@@ -69,7 +72,8 @@ func (n *Node) Start() error {
 	}
 	defer logFile.Close()
 	arguments := append(n.buildArguments(), "--bundle", n.BundleDirectory, "--data-dir", n.DataDirectory)
-	command := exec.Command(n.Binary, append(arguments, n.ExtraArguments...)...)
+	arguments = slices.Concat(n.Launcher, []string{n.Binary}, arguments, n.ExtraArguments)
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.Env = logFile, logFile, append(os.Environ(), n.Environment...)
 	n.process, err = startProcess(command, n.CPUs)
 	if err != nil {

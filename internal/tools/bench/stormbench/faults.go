@@ -2,6 +2,9 @@ package stormbench
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"os/exec"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,10 +25,16 @@ const (
 	// FaultDelay and FaultNarrow change the links to the other aggregators; see linkFaults.
 	FaultDelay  = "delay"
 	FaultNarrow = "narrow"
+	// FaultSlowFsync delays each fsync by slowFsyncDelay, from the aggregator's start. It needs strace.
+	FaultSlowFsync = "slow-fsync"
 )
 
 // Faults lists the values of LocalOptions.Fault.
-var Faults = []string{FaultNone, FaultKill, FaultPause, FaultReplace, FaultThrottle, FaultDelay, FaultNarrow}
+var Faults = []string{
+	FaultNone, FaultKill, FaultPause, FaultReplace, FaultThrottle, FaultDelay, FaultNarrow, FaultSlowFsync,
+}
+
+const slowFsyncDelay = 200 * time.Millisecond
 
 var linkFaults = map[string]shaper.Shape{
 	FaultDelay:  {RoundTrip: 400 * time.Millisecond},
@@ -43,6 +52,22 @@ func (l *Local) forEachFaultyNode(action func(*localcluster.Node)) {
 			action(aggregator.Node)
 		}
 	}
+}
+
+// prepareSlowFsync makes the faulty nodes start under strace, which stops them at no other system call. The tracer
+// cannot install its filter in a running process.
+func (l *Local) prepareSlowFsync() error {
+	path, err := exec.LookPath("strace")
+	if err != nil {
+		return fmt.Errorf("fault=%s: %w", FaultSlowFsync, err)
+	}
+	l.forEachFaultyNode(func(node *localcluster.Node) {
+		node.Launcher = []string{
+			path, "--daemonize", "-f", "--seccomp-bpf", "-qq", "-o", os.DevNull, "-e", "trace=fdatasync,fsync",
+			"-e", fmt.Sprintf("inject=fdatasync,fsync:delay_enter=%dms", slowFsyncDelay.Milliseconds()),
+		}
+	})
+	return nil
 }
 
 func (l *Local) injectFault() {
