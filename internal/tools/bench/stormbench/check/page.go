@@ -45,13 +45,7 @@ func (o *Oracle) comparePage(answer *Answer, versions []uint64, now chainTime, p
 		}
 		e := o.newEvaluation(query, stores)
 		e.now = planned
-		err = e.compareColumns(actual)
-		if err != nil && e.weeks.isOptional {
-			clear(e.sides)
-			e.weeks = weekUse{}
-			err = e.compareColumns(actual)
-		}
-		if err != nil {
+		if err := e.compareUnderWeekRules(func() error { return e.compareColumns(actual) }); err != nil {
 			return fmt.Errorf("query %d by %v: %w", index, query.GroupBy, err)
 		}
 		if allowed := coverage.addQuery(query, stores); !slices.Contains(allowed, actual.Status) {

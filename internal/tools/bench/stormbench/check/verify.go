@@ -139,18 +139,20 @@ func (o *Oracle) newQueryCheck(query *client.Query, result *client.Result, maxVe
 	}
 	listedCount := len(slices.DeleteFunc(versions, func(version uint64) bool { return version == 0 }))
 	e := o.newEvaluation(query, stores)
-	expected := e.getSide(comparisonOperand{}).computeSummary()
 	return func(answer *Answer) error {
-		if query.Limit > 0 {
-			if err := e.compareColumns(&answer.tables[0]); err != nil {
-				return err
+		return e.compareUnderWeekRules(func() error {
+			expected := e.getSide(comparisonOperand{}).computeSummary()
+			if query.Limit > 0 {
+				if err := e.compareColumns(&answer.tables[0]); err != nil {
+					return err
+				}
+				expected.Rows = answer.Rows
 			}
-			expected.Rows = answer.Rows
-		}
-		if answer.Summary != expected || listedCount != len(stores) {
-			return fmt.Errorf("got %+v of %d stores, expected %+v of %d", answer.Summary, listedCount, expected, len(stores))
-		}
-		return nil
+			if answer.Summary != expected || listedCount != len(stores) {
+				return fmt.Errorf("got %+v of %d stores, expected %+v of %d", answer.Summary, listedCount, expected, len(stores))
+			}
+			return nil
+		})
 	}
 }
 

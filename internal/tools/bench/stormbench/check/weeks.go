@@ -41,6 +41,17 @@ func (o *Oracle) findWeekUse(query *client.Query) (use weekUse) {
 	return use
 }
 
+// compareUnderWeekRules calls compare, and after a failure once more without the breakdowns, if they are optional.
+func (e *evaluation) compareUnderWeekRules(compare func() error) error {
+	weeks, sides := e.weeks, e.sides
+	if err := compare(); err == nil || !weeks.isOptional {
+		return err
+	}
+	defer func() { e.weeks, e.sides = weeks, sides }()
+	e.weeks, e.sides = weekUse{}, map[comparisonOperand]*expectation{}
+	return compare()
+}
+
 func (o *Oracle) getWeek(index int) cell.DayRange {
 	return cell.GetWeek(o.model.Catalog.GetWeekStart(workload.StormDay) + cell.Day(index*cell.DaysPerWeek))
 }

@@ -30,8 +30,9 @@ func TestPagesEqualTheDashboard(t *testing.T) {
 // Published figures are comparable only while these mixes stay the same.
 func TestFrozenTemplatesAreUnchanged(t *testing.T) {
 	for mix, expected := range map[string]string{
-		PageMix:    "e798ffef98bcd401ba6107e9f56aa51462f3b070f0f396aa38f15ffe1f5dfbc3",
-		ExploreMix: "15b0667c4376a6ccbff0c67d74a44bb57096d4f337b44c5f1bee12b6636d44df",
+		PageMix:         "e798ffef98bcd401ba6107e9f56aa51462f3b070f0f396aa38f15ffe1f5dfbc3",
+		ExploreMix:      "15b0667c4376a6ccbff0c67d74a44bb57096d4f337b44c5f1bee12b6636d44df",
+		mondayTemplates: "13ed405cdcb7aa6b3827ade6f9a8f9b206a13e0dd20aea99e1ddbd877f5a0137",
 	} {
 		content, err := templateFiles.ReadFile(mix + templateFileSuffix)
 		if actual := fmt.Sprintf("%x", sha256.Sum256(content)); err != nil || actual != expected {
