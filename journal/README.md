@@ -67,6 +67,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Sending every store's version with every answer](decisions/version-list.md)
 - [Replicas share their expiry](decisions/replicas-share-expiry.md)
 - [An estimate comes from one batch](decisions/estimates-from-one-batch.md)
+- [Alerts and reports over ordinary queries](decisions/alerts.md)
 - [The feed recovers by itself, and verifies its tables](decisions/feed-recovery.md)
 
 ### Storage and sums
@@ -226,6 +227,8 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [One batch per dashboard view](decisions/dashboard-batch.md)
 - [What the dashboard may claim](decisions/dashboard.md)
 - [Unknown returns, and whole weeks, on the page](decisions/unknown-returns-and-whole-weeks-on-the-page.md)
+- [Explaining a change of sales](decisions/explain.md)
+- [Which doubt the page marks](decisions/calm-page.md)
 - [Export libraries and the gateway's memory](decisions/export-libraries.md)
 - [Hourly estimates, and figures beside an open day](decisions/hourly-estimates.md)
 - [The lift's export, and steps of a range to date](decisions/lift-export.md)

@@ -31,6 +31,7 @@ type FiscalPeriod = DayRange & { year: number; quarter: number; period: number; 
 type CatalogReply = {
   chain_revision: number;
   min_shoppers: number;
+  currency?: string;
   currency_decimals: number;
   correction_window_days: number;
   latest_day: string | null;
@@ -97,6 +98,7 @@ type Scope = View &
     heatDay: string;
     measure: Measure;
     comparisons: Comparison[];
+    showsDetails: boolean;
     hasProductFilter: boolean;
     /** False if the filter has several categories, so that a basket would count twice. */
     hasBaskets: boolean;
@@ -105,8 +107,11 @@ type Scope = View &
 /** One figure of a row: a measure's own value, or a statistic of its comparison. */
 type Field = { measure: Measure; statistic?: string; comparison?: Comparison };
 
-/** A field's value, and the bounds that folded cells leave. A null bound is unknown. */
-type Figure = { value: number | null; low: number | null; high: number | null };
+/**
+ * A field's value, and the bounds that folded cells leave. A null bound is unknown. hasMinorDoubt is set if the lack
+ * of both needs no sign.
+ */
+type Figure = { value: number | null; low: number | null; high: number | null; hasMinorDoubt?: boolean };
 
 /** A field in a table. id is its name in a URL's sort parameter. */
 type TableColumn = Field & { id: string; label: string };
@@ -232,6 +237,26 @@ type StockOutsReply = {
 };
 
 type HourlyEstimatesReply = { hours: { hour: string; estimated_sales_cents: number }[] };
+
+type SalesChange = { cents: number; low_cents: number | null; high_cents: number | null };
+type ChangeParts = Record<`${'baskets' | 'penetration' | 'units' | 'price' | 'unsplit'}_cents`, number>;
+
+type Ranking = {
+  rows: { id: string; change: SalesChange; parts?: ChangeParts }[];
+  other_count: number;
+  other_cents: number;
+  unattributed_cents: number;
+};
+
+type ExplanationReply = Record<'regions' | 'stores' | 'categories', Ranking> & {
+  coverage: Record<'unavailable' | 'behind' | 'unverified', string[]>;
+  uncompared: string[];
+  sales_cents: number;
+  current_cents: number | null;
+  previous_cents: number | null;
+  change: SalesChange | null;
+  parts: ChangeParts;
+};
 
 /** The properties of a control, which follows the URL at once. */
 type ControlProps = { scope: Scope; catalog: Catalog; updateView: UpdateView };

@@ -68,11 +68,19 @@ func listScopedRequests() map[string][]scopedRequest {
 			{"?from=2027-01-08&compare_days=7&control=pilot", "", 403, outside},
 			{"?from=2027-01-08&compare_days=7&control=list:0123456789abcdef", "", 400, outside},
 		},
+		"POST /v1/explain": {
+			{"", `{` + lastDayDates + `,"compare_days":7}`, 200, `"price_cents":4480,`},
+			{"", `{` + lastDayDates + `,"compare_days":7,"filter":{"store":["N1"]}}`, 403, outside},
+		},
 		"POST /v1/estimates/stock-outs":   {{"", milk, 200, `"store_count":1`}, {"", otherStore, 403, outside}},
 		"POST /v1/estimates/hourly-sales": {{"", milk, 200, "6000"}, {"", otherStore, 403, outside}},
 		"GET /v1/store-lists":             {{"?id=list:0123456789abcdef", "", 200, `"lists":[]`}},
 		"POST /v1/store-lists":            {{"", hiddenList, 400, "not the id"}},
 		"POST /v1/store-lists/delete":     {{"", `{"id":"list:0123456789abcdef"}`, 403, "only its owner"}},
+		"GET /v1/alerts/rules":            {{"", "", 200, `"rules":[]`}},
+		"POST /v1/alerts/rules":           {{"", hiddenRule, 403, outside}},
+		"POST /v1/alerts/rules/delete":    {{"", `{"id":"0123456789abcdef"}`, 404, "no rule"}},
+		"GET /v1/alerts/notifications":    {{"?rule=0123456789abcdef", "", 200, `"notifications":[]`}},
 		"GET /v1/revocations":             {{"", "", 200, `"revoked_serials":[]`}},
 		"GET /v1/sign-in":                 {{"", "", 200, `"is_enabled":false`}},
 		"POST /v1/sign-in/start":          {{"", "{}", 404, "no sign_in"}},
@@ -100,6 +108,7 @@ func TestNoRouteShowsAnotherStore(t *testing.T) {
 	requireSubstrings(t, f.runCommand(1, "cluster add-token eve --store="), `unknown store ""`)
 
 	f.sendRequest(f.AnalystToken, "POST /v1/store-lists", hiddenList, http.StatusOK)
+	f.sendRequest(f.AnalystToken, "POST /v1/alerts/rules", hiddenRule, http.StatusOK)
 	requests := listScopedRequests()
 	for _, pattern := range server.ListPatterns() {
 		if requests[pattern] == nil {

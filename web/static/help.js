@@ -19,9 +19,10 @@ const buildGlossary = (minShoppers) => ({
   bounds: [
     'The signs ≥, ≤ and ≈',
     `Folded sales may belong to this figure, so the true one is at least (≥), at most (≤) or on either side of (≈) the
-    one shown. A figure without a sign is exact, or its bounds are at most 2% apart. "Show bounds" prints the lowest and
-    highest that it can be. A change has a color only if its direction is certain. While a day is open, missing or
-    unverified, a figure has no bounds, and a change is gray with ≈.`,
+    one shown. ≈ also marks a figure of which over 1% of the store-days are missing or unverified. A figure without a
+    sign is exact, has bounds at most 2% apart, or has only the doubt that the banner states, such as an open day.
+    "Show details" marks those too, and "Show bounds" prints the lowest and highest that a figure can be. A change has a
+    color only if its direction is certain.`,
   ],
   change: [
     'Like for like and total change',
@@ -29,7 +30,7 @@ const buildGlossary = (minShoppers) => ({
     includes openings, closings and shut days. Both leave out, in both periods, the hours that a store has yet to send,
     its days before it began recording, and its days with lost or resent sales or a late posting of over 2% of the
     baskets.
-    So where a card shows "Part in both periods", the total change is that part's, and not the large figure's.`,
+    A card shows the first, and the second if it differs by a point. "Show details" adds the compared amounts.`,
   ],
   own_days: [
     'Own days',
@@ -44,8 +45,9 @@ const buildGlossary = (minShoppers) => ({
     counts on the day of the refund, as at the till, but has no category or hour.`,
   ],
   ratios: [
-    'Footfall, average basket and return rate',
-    `Footfall counts baskets. Average basket is sales divided by footfall, and return rate is returns divided by sales.
+    'Footfall and the ratios',
+    `Footfall counts baskets. Average basket is sales divided by footfall, unit price is sales divided by units, and
+    return rate is returns divided by sales.
     A department has no footfall, because one basket can hold several of its categories.`,
   ],
   unavailable: ['Unavailable', `Every figure leaves the store out. ${UNAVAILABLE_CAUSE}`],
@@ -76,6 +78,12 @@ const buildGlossary = (minShoppers) => ({
     'Probably out of stock',
     `The category has had fewer than ${minShoppers} shoppers in each hour since the time shown, far below the same hours
     of the 7 days before. The end of a promotion can look the same.`,
+  ],
+  explain: [
+    'Why sales changed',
+    `A category's sales are all baskets, times the share that hold the category (penetration), times its units in such a
+    basket, times its price per unit. Each factor gets the part of the change that it caused, summed over the
+    categories. Price also follows discounts, and the mix of items within a category.`,
   ],
   lift: ['Lift', 'How much more the test stores grew than the control stores, like for like.'],
 });

@@ -70,10 +70,12 @@ export const CHOICES = {
   refund_basis: ['sale_date', 'return_date'],
   series: ['chart', 'table'],
   bounds: ['hidden', 'shown'],
+  details: ['hidden', 'shown'],
   location_rank: ['value', 'gain', 'loss'],
   product_rank: ['value', 'gain', 'loss'],
   heat_order: ['value', 'coverage'],
   coverage: ['closed', 'open'],
+  explain: ['closed', 'open'],
   live: ['on', 'off'],
 };
 const DATES = ['from', 'to', 'heat_day'];
@@ -170,6 +172,7 @@ export function resolveView(view, catalog) {
     heatDay: heatDays.find((day) => containsDay(range, day)) ?? range.to,
     measure: MEASURES[options.measure],
     comparisons: listComparisons(options.compare, range),
+    showsDetails: options.details === 'shown',
     hasProductFilter: Boolean(filter.department || filter.category),
     hasBaskets: filter.category ? filter.category.length === 1 : !filter.department,
   };

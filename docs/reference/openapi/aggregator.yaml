@@ -81,6 +81,24 @@ paths:
         "403": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
+  /v1/explain:
+    post:
+      operationId: explainChange
+      summary: Split a change of sales by its factors, regions, stores and categories
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/ExplainRequest"}}
+      responses:
+        "200":
+          description: See docs/reference/explain.md.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Explanation"}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /v1/export:
     parameters:
       - {name: format, in: query, schema: {type: string, enum: [csv, xlsx, parquet], default: csv}}
@@ -248,6 +266,61 @@ paths:
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/alerts/rules:
+    get:
+      operationId: listRules
+      summary: Get the caller's alerts and scheduled reports, or everybody's as the operator
+      responses:
+        "200":
+          description: The rules by name, and the destinations that the chain file allows.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RuleList"}}}
+        "401": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+    post:
+      operationId: saveRule
+      summary: Save an immutable alert or scheduled report
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}
+      responses:
+        "200":
+          description: A majority has saved it. Repeating the request is harmless.
+          content: {application/json: {schema: {type: object}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/alerts/rules/delete:
+    post:
+      operationId: deleteRule
+      summary: Delete a rule and cancel its pending deliveries, as its owner or the operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+      responses:
+        "200":
+          description: A majority has saved the deletion.
+          content: {application/json: {schema: {type: object}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/alerts/notifications:
+    get:
+      operationId: listNotifications
+      summary: Get up to 50 of the caller's notifications, or of everybody's as the operator
+      parameters:
+        - {name: rule, in: query, description: Only those of the rule with this id, schema: {type: string}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page, schema: {type: string}}
+      responses:
+        "200":
+          description: The newest first, without those of stores that the caller may no longer see.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NotificationList"}}}
+        "401": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
   /v1/revocations:
     get:
@@ -557,7 +630,7 @@ components:
           items:
             type: string
             enum: [sales_cents, units, refund_cents, refund_units, footfall, net_cents, average_basket_cents,
-                   return_rate_bp, folded_sales_cents, own_cell_count, own_cell_rate_bp]
+                   unit_price_cents, return_rate_bp, folded_sales_cents, own_cell_count, own_cell_rate_bp]
         columns:
           type: array
           description: Exactly the measure columns to return, in place of measures.
@@ -638,6 +711,68 @@ components:
               hour: {type: string, description: "Store-local, such as 2027-01-07T14."}
               sales_cents: {type: integer, description: The figure of a query.}
               estimated_sales_cents: {type: integer}
+    ExplainRequest:
+      type: object
+      additionalProperties: false
+      required: [compare_days]
+      properties:
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        range: {type: string, description: As in a query.}
+        filter: {$ref: "#/components/schemas/Filter"}
+        compare_days: {type: integer}
+        limit: {type: integer, default: 10, description: "The rows of each ranking, at most 1,000."}
+    Explanation:
+      type: object
+      required: [status, coverage, chain_revision, versions, from, to, is_exact, uncompared, sales_cents, current_cents,
+                 previous_cents, change, parts, regions, stores, categories]
+      properties:
+        status: {type: string, enum: [complete, partial]}
+        coverage: {$ref: "#/components/schemas/EstimateCoverage"}
+        chain_revision: {type: integer}
+        versions: {type: object, additionalProperties: {type: integer}}
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        is_exact: {type: boolean}
+        uncompared: {type: array, items: {type: string}}
+        sales_cents: {type: integer}
+        current_cents: {type: integer, nullable: true}
+        previous_cents: {type: integer, nullable: true}
+        change: {nullable: true, allOf: [{$ref: "#/components/schemas/SalesChange"}]}
+        parts: {$ref: "#/components/schemas/ChangeParts"}
+        regions: {$ref: "#/components/schemas/Ranking"}
+        stores: {$ref: "#/components/schemas/Ranking"}
+        categories: {$ref: "#/components/schemas/Ranking"}
+    SalesChange:
+      type: object
+      required: [cents, low_cents, high_cents]
+      properties:
+        cents: {type: integer}
+        low_cents: {type: integer, nullable: true}
+        high_cents: {type: integer, nullable: true}
+    ChangeParts:
+      type: object
+      required: [baskets_cents, penetration_cents, units_cents, price_cents, unsplit_cents]
+      additionalProperties: {type: integer}
+    Ranking:
+      type: object
+      required: [rows, other_count, other_cents, unattributed_cents]
+      properties:
+        rows:
+          type: array
+          items:
+            type: object
+            required: [id, current_cents, previous_cents, change, is_bound]
+            properties:
+              id: {type: string}
+              current_cents: {type: integer, nullable: true}
+              previous_cents: {type: integer, nullable: true}
+              change: {$ref: "#/components/schemas/SalesChange"}
+              is_bound: {type: boolean}
+              parts: {$ref: "#/components/schemas/ChangeParts"}
+        other_count: {type: integer}
+        other_cents: {type: integer}
+        unattributed_cents: {type: integer}
     Measures:
       type: object
       description: >-
@@ -865,6 +1000,7 @@ components:
           items: {type: string}
           description: The ids of the stores that a limited token may see besides those of token_regions.
         token_is_operator: {type: boolean, description: Present only with the operator token.}
+        currency: {type: string, description: "The ISO 4217 code, if the chain file states one."}
         currency_decimals: {type: integer, description: The digits of the minor unit.}
         latest_day:
           type: string
@@ -1192,6 +1328,85 @@ components:
               is_own: {type: boolean}
         unknown_ids: {type: array, items: {type: string}, description: Requested ids that are neither saved nor deleted.}
         owner_key: {type: string, description: Identifies the caller as an owner.}
+    Rule:
+      type: object
+      required: [id, name, kind]
+      properties:
+        id: {type: string, pattern: "^[A-Za-z0-9-]{16,64}$", description: Chosen at random by the caller.}
+        name: {type: string}
+        kind: {type: string, enum: [threshold, dark, deviation, report]}
+        query: {$ref: "#/components/schemas/Query"}
+        column: {type: string, description: The column that a threshold tests.}
+        above: {type: integer, format: int64}
+        below: {type: integer, format: int64}
+        dark_hours: {type: integer, maximum: 168, description: The default is 2.}
+        deadline_hours: {type: integer, maximum: 168, description: The default is 12.}
+        emails: {type: array, items: {type: string}}
+        webhooks: {type: array, items: {type: string}, description: Ids from the chain file.}
+        owner: {type: string, readOnly: true}
+        state: {type: string, enum: [active, paused, ended], readOnly: true}
+        problem: {type: string, readOnly: true, description: "Why it is not active, or cannot be evaluated."}
+    RuleList:
+      type: object
+      required: [rules, allowed_emails, allowed_webhooks]
+      properties:
+        rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+        allowed_emails: {type: array, items: {type: string}, description: "Addresses, and domains as @example.com."}
+        allowed_webhooks: {type: array, items: {type: string}}
+    NotificationList:
+      type: object
+      required: [notifications]
+      properties:
+        notifications: {type: array, items: {$ref: "#/components/schemas/Notification"}}
+        next_cursor: {type: string}
+    Notification:
+      type: object
+      description: Also the body of a webhook, which has no deliveries.
+      required: [id, rule_id, rule_name, kind, time, from, to, summary]
+      properties:
+        id: {type: string, description: The same in each repeat.}
+        rule_id: {type: string}
+        rule_name: {type: string}
+        kind: {type: string, enum: [threshold, dark, deviation, report]}
+        time: {type: string, format: date-time}
+        from: {$ref: "#/components/schemas/Date"}
+        to: {$ref: "#/components/schemas/Date"}
+        summary: {type: string}
+        finding_count: {type: integer}
+        findings:
+          type: array
+          description: The first 50 of finding_count.
+          items:
+            type: object
+            required: [text]
+            properties:
+              labels: {type: object, additionalProperties: {type: string}, description: An id for each dimension.}
+              value:
+                type: integer
+                format: int64
+                description: A threshold's column, a region's dark stores, or a deviation's baskets.
+              expected: {type: integer, format: int64, description: The estimate of those baskets.}
+              text: {type: string}
+        caveats: {type: array, items: {type: string}}
+        deliveries:
+          type: array
+          items:
+            type: object
+            required: [state]
+            properties:
+              email: {type: string}
+              webhook: {type: string}
+              state: {type: string, enum: [pending, sent, failed, cancelled]}
+              attempt_count: {type: integer}
+              attempt_time: {type: string, format: date-time}
+              error: {type: string}
+        workbook:
+          type: object
+          description: Only in the webhook of a report.
+          required: [name, content]
+          properties:
+            name: {type: string}
+            content: {type: string, format: byte}
     Revocations:
       type: object
       required: [chain_revision, revoked_serials]

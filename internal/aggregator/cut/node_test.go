@@ -36,6 +36,7 @@ func (p instantProcess) StartBarrier(_ uint64, _ []chain.ShardCode, done func([]
 }
 
 func (instantProcess) IsPeerResponsive(string) bool { return true }
+func (instantProcess) IsPeerStalled(string) bool    { return false }
 func (instantProcess) ReleaseCut(*Cut)              {}
 func (instantProcess) ApplyFrame(*Frame)            {}
 
@@ -45,6 +46,10 @@ func (p instantProcess) SendMessage(nodeID string, message *Message) {
 
 func (p instantProcess) PublishCut(_ *Cut, done func(bool)) {
 	p.pending = append(p.pending, func() { done(true) })
+}
+
+func (p instantProcess) PublishStates(_ chain.ShardCode, _ []StoreState, done func()) {
+	p.pending = append(p.pending, done)
 }
 
 func (p instantProcess) SendFrame(readerIDs []string, base ID, c *Cut) {
@@ -96,14 +101,17 @@ func (c *instantCluster) runTick() {
 
 func TestDoneFunctionCanStartARead(t *testing.T) {
 	c, shards := newInstantCluster(6, 4)
-	n, answerCount := c.nodes[c.ids[0]], 0
+	n, answerCount, readCount := c.nodes[c.ids[0]], 0, 0
 	var startRead func()
 	startRead = func() {
 		n.StartRead(shards, func(verdicts []Verdict) {
-			if !verdicts[3].GetStore(3).IsUnavailable {
+			if verdicts[3].Cut != nil {
 				answerCount++
 			}
-			startRead()
+			readCount++
+			if readCount < 5 {
+				startRead()
+			}
 		})
 	}
 	startRead()
@@ -111,7 +119,7 @@ func TestDoneFunctionCanStartARead(t *testing.T) {
 		c.runTick()
 	}
 	if answerCount != 5 {
-		t.Errorf("%d reads are answered in 5 ticks, expected one in each", answerCount)
+		t.Errorf("%d reads are answered, expected 5", answerCount)
 	}
 }
 

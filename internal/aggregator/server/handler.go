@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/access"
+	"github.com/storesum/storesum/internal/aggregator/alert"
 	"github.com/storesum/storesum/internal/aggregator/audit"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/changes"
@@ -34,12 +35,10 @@ type Node interface {
 	GetID() string
 	GetCatalog() *chain.Catalog
 	GetSnapshot(chain.ShardCode) *storage.ShardSnapshot
-	GetConflicts() *replica.Conflicts
-	GetRestoredStores() replica.RestoredStores
 	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
 	CheckReadiness() error
 	IsPeerResponsive(nodeID string) bool
-	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)
+	AwaitPublishedStates(_ context.Context, placementNumber uint64, _ []chain.ShardCode) (*replica.BarrierResult, error)
 }
 
 // Executor validates and runs queries. It is a *query.Coordinator, except in tests.
@@ -59,6 +58,7 @@ type Config struct {
 	Fleet      *fleet.Service
 	Register   *register.Register
 	StoreLists *storelist.Service
+	Alerts     *alert.Service
 	// GetStatus returns the body of GET /v1/status.
 	GetStatus func() any
 	// IsSlow selects the responses with model.SlowHeader.
@@ -125,6 +125,7 @@ func (h *handler) listRoutes() []route {
 		{basicAuthPattern, permitAnalyst, h.admitQueries(h.answerExport)},
 		{"POST /v1/estimates/stock-outs", permitAnalyst, h.admitQueries(h.answerStockOuts)},
 		{"POST /v1/estimates/hourly-sales", permitAnalyst, h.admitQueries(h.answerHourlyEstimates)},
+		{"POST /v1/explain", permitAnalyst, h.admitQueries(h.answerExplanation)},
 		{"GET /v1/changes", permitAnalyst, h.admitRequests(h.serveChanges)},
 		{"POST /v1/changes", permitAnalyst, h.admitRequests(h.serveChanges)},
 		{"GET /v1/status", permitWholeChainAnalyst, h.serveStatus},
@@ -134,6 +135,10 @@ func (h *handler) listRoutes() []route {
 		{"GET /v1/store-lists", permitAnalyst, h.admitRequests(h.serveStoreLists)},
 		{"POST /v1/store-lists", permitAnalyst, h.admitRequests(h.saveStoreList)},
 		{"POST /v1/store-lists/delete", permitAnalyst, h.admitRequests(h.deleteStoreList)},
+		{"GET /v1/alerts/rules", permitAnalyst, h.admitRequests(h.serveRules)},
+		{"POST /v1/alerts/rules", permitAnalyst, h.admitRequests(h.saveRule)},
+		{"POST /v1/alerts/rules/delete", permitAnalyst, h.admitRequests(h.deleteRule)},
+		{"GET /v1/alerts/notifications", permitAnalyst, h.admitRequests(h.serveNotifications)},
 		{"GET " + catalogapi.RevocationsPath, permitAnyone, h.serveRevocations},
 		{"GET /v1/sign-in", permitAnyone, h.serveSignInStatus},
 		{"POST /v1/sign-in/start", permitAnyone, h.startSignIn},
