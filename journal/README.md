@@ -35,6 +35,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [One request for a page](decisions/batch-request.md)
 - [No bound for an unknown amount](decisions/bounds-of-unknown-amounts.md)
 - [Columns from the scan to the reply](decisions/columnar-path.md)
+- [Increases over an earlier list of versions](decisions/version-bases.md)
 - [Hedging in the analyst client](decisions/client-hedging.md)
 - [Comparisons that show only real changes](decisions/fair-comparisons.md)
 - [The cost of a page outside the scan](decisions/fixed-page-cost.md)
@@ -78,6 +79,8 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [One randomized model of a store](decisions/store-model.md)
 - [One budget for all overlays](decisions/overlay-budget.md)
 - [Shares of the page cache, and readahead](decisions/page-cache-shares.md)
+- [Uncached sums are read in batches](decisions/batched-reads.md)
+- [The layout of old sums](decisions/smaller-sums.md)
 - [Ready means full speed](decisions/readiness-at-full-speed.md)
 - [Prepared sums that last through a storm](decisions/prepared-sums.md)
 - [Sums for a whole replica group](decisions/group-sums.md)

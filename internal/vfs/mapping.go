@@ -44,16 +44,11 @@ func KeepCached(mapping []byte, start, end int) {
 	touchPages(mapping)
 }
 
-// Load is KeepCached for a mapping that keeps its MADV_RANDOM, so that each evicted page is read again by itself.
-func Load(mapping []byte, start, end int) {
-	Prefetch(mapping, start, end)
-	touchPages(mapping[start:end])
-}
-
-// DisableReadahead undoes the advice of KeepCached, under which one page fault can read megabytes.
-func DisableReadahead(mapping []byte, start, end int) {
+// AllowEviction is for a mapping that is read through a ReadBatch. The kernel then counts its accesses, and reads no
+// huge pages, each of which would evict hundreds of small ones.
+func AllowEviction(mapping []byte, start, end int) {
 	mapping = mapping[start-start%os.Getpagesize() : end]
-	_ = unix.Madvise(mapping, unix.MADV_RANDOM) // Only a hint.
+	_ = unix.Madvise(mapping, unix.MADV_NORMAL) // Only a hint.
 	adviseHugePages(mapping, false)
 }
 

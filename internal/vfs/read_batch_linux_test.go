@@ -22,7 +22,7 @@ func TestReadBatchLoadsOnlyUncachedParts(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = unix.Munmap(mapping) }()
-	DisableReadahead(mapping, 0, len(mapping))
+	AllowEviction(mapping, 0, len(mapping))
 	var batch ReadBatch
 	startParts := func() (pageCounts []int) {
 		for _, part := range [][]byte{mapping[41*pageSize-1:][:2], mapping[5:9], nil, mapping[42*pageSize:][:1]} {

@@ -27,3 +27,5 @@ I expected `MADV_RANDOM` to cause more faults, since the kernel does not count a
 
 A cold start under this limit takes a third longer than in 0.6.0, and up to twice as long as the second option. I infer that the preparation and the group's build read uncached sections one page at a time.
 Reading a scan's uncached pages in one batch should end that, and is also what five times the memory needs. The node is not ready meanwhile, so other replicas answer.
+
+[Batched reads](batched-reads.md) have since replaced the third option's advice.

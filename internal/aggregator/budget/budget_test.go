@@ -206,6 +206,23 @@ func TestLargestBulkRequestsLeaveRoomForSmallOnes(t *testing.T) {
 	}
 }
 
+func TestPermitIsFreeWhileItsHolderIsBlocked(t *testing.T) {
+	b := New(1, nil)
+	blocked, _ := b.AdmitRequest()
+	other, _ := b.AdmitRequest()
+	permit, _ := blocked.AcquirePermit(t.Context(), Bulk)
+	permit.RunBlocking(func() {
+		borrowed, isAcquired := other.TryAcquirePermit(Bulk)
+		if !isAcquired {
+			t.Error("the only permit is in use while its holder is blocked")
+		}
+		borrowed.Release()
+	})
+	if _, isAcquired := other.TryAcquirePermit(Bulk); isAcquired {
+		t.Error("the only permit is free after RunBlocking")
+	}
+}
+
 func TestCancelledWaiterKeepsNoPermit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reservation, _ := New(1, nil).AdmitRequest()

@@ -14,7 +14,7 @@ const (
 	// costAverageCount is about the number of requests that Budget.meanCost averages.
 	costAverageCount = 32
 	// leaseDuration is how long one holder can keep others from an interactive permit. Work that was underestimated, such
-	// as a read that waits for the disk, then shares the cores with the queue instead of blocking it.
+	// as a read that meets page faults, then shares the cores with the queue instead of blocking it.
 	leaseDuration = 5 * time.Millisecond
 )
 
@@ -228,6 +228,16 @@ func (s *Permit) Renew(ctx context.Context) (err error) {
 	*s, err = s.reservation.acquireInOrder(ctx, Interactive, orderTime)
 	s.QueueTime += queueTime
 	return err
+}
+
+// RunBlocking frees the permit while it calls wait, which uses no core, and then waits for the request's next turn.
+func (s *Permit) RunBlocking(wait func()) {
+	orderTime, queueTime := s.getRenewalOrder(), s.QueueTime
+	s.Release()
+	wait()
+	// Every holder yields within a lease or a task, and the caller notices a cancellation at its next check.
+	*s, _ = s.reservation.acquireInOrder(context.Background(), s.class, orderTime)
+	s.QueueTime += queueTime
 }
 
 // endLease moves the holder of an interactive permit to an overrun permit, and frees whichever it has once it is

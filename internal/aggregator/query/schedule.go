@@ -198,9 +198,9 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var mutex sync.Mutex
-	runWorker := func(mayContinue func() bool) {
+	runWorker := func(permit *budget.Permit, mayContinue func() bool) {
 		queue.class.RunAtPriority(func() {
-			workerSums, err := x.runUnits(ctx, queue, mayContinue)
+			workerSums, err := x.runUnits(ctx, queue, permit, mayContinue)
 			if err != nil {
 				cancel(err)
 				return
@@ -234,12 +234,12 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 			helperCount.Add(1)
 			group.Go(func() {
 				defer helperCount.Add(-1)
-				defer permit.Release()
-				runWorker(func() bool { return held == nil || permit.TryRenew() })
+				defer func() { permit.Release() }()
+				runWorker(&permit, func() bool { return held == nil || permit.TryRenew() })
 			})
 		}
 	}
-	runWorker(func() bool {
+	runWorker(held, func() bool {
 		startWorkers()
 		return held == nil || held.Renew(ctx) == nil
 	})
@@ -248,7 +248,10 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 }
 
 // runUnits takes units from queue until it is empty or mayContinue returns false, and returns their sums by job.
-func (x *execution) runUnits(ctx context.Context, queue *workQueue, mayContinue func() bool) ([]jobSums, error) {
+// Only interactive work uses permit.
+func (x *execution) runUnits(
+	ctx context.Context, queue *workQueue, permit *budget.Permit, mayContinue func() bool,
+) ([]jobSums, error) {
 	sums, scanners := make([]jobSums, len(x.jobs)), make([]*scan.Scanner, len(x.jobs))
 	for int(queue.nextIndex.Load()) < len(queue.units) && mayContinue() {
 		index := int(queue.nextIndex.Add(1) - 1)
@@ -265,7 +268,7 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue, mayContinue 
 		if sums[first].err != nil {
 			continue
 		}
-		err := x.runUnit(ctx, queue.class, scanners[first], unit)
+		err := x.runUnit(ctx, queue.class, permit, scanners[first], unit)
 		if err != nil && !isQueryError(err) {
 			return nil, err
 		}
@@ -289,14 +292,18 @@ func newScanner(ctx context.Context, group *scan.Group, jobs []job, sums []jobSu
 	return scanner
 }
 
-func (x *execution) runUnit(ctx context.Context, class budget.Class, worker *scan.Scanner, unit *workUnit) error {
+func (x *execution) runUnit(
+	ctx context.Context, class budget.Class, permit *budget.Permit, worker *scan.Scanner, unit *workUnit,
+) error {
 	if class == budget.Bulk {
-		permit, err := x.reservation.AcquirePermit(ctx, class)
+		acquired, err := x.reservation.AcquirePermit(ctx, class)
 		if err != nil {
 			return err
 		}
-		defer permit.Release()
+		permit = &acquired
+		defer func() { acquired.Release() }()
 	}
+	worker.SetBlocker(permit)
 	for index := range unit.tasks {
 		if err := worker.RunTask(&unit.tasks[index]); err != nil {
 			return err

@@ -59,8 +59,8 @@ func (o *Occupancy) addStore(store int, slots block.SlotSet) {
 // getTableSlot returns the slot whose sums include the cells of a slot other than block.BreakdownSlot.
 func getTableSlot(slot int) int { return min(slot, int(cell.NoSlot)) }
 
-// section is a part of a base's file with a pageArray of its own. A node whose memory cannot hold all files keeps the
-// sections that pages read most; see KeepCached.
+// section is a part of a base's file with a pageArray of its own. A node whose memory cannot hold all files avoids
+// the sections that pages read least; see KeepCached.
 type section uint8
 
 const (
@@ -160,9 +160,9 @@ type base struct {
 	// Every read uses these and the first fields of the header, which is large, so they share a few cache lines.
 	sections   [sectionCount]pageArray
 	exceptions atomic.Pointer[[]exceptionIndex]
-	// isCached is set once KeepCached has read the base, hasUncachedRows while it has no room for its rowsSection, and
-	// isEvictable while it has none for any section of any base.
-	isCached, hasUncachedRows, isEvictable atomic.Bool
+	// isAdvised is set once KeepCached has seen the base, hasUncachedRows while its rowsSection is beyond the cache's size
+	// in the order of use, and isEvictable while any section of any base is.
+	isAdvised, hasUncachedRows, isEvictable atomic.Bool
 	baseHeader
 	// mapping is the whole file. It is nil if the pages are on the heap, and is unmapped once the base is unreachable.
 	mapping []byte

@@ -28,11 +28,11 @@ func (c cachedSection) getRank() int {
 	return 1 + int(c.section)
 }
 
-// KeepCached reads up to maxBytes of the snapshots' files into the page cache and the page tables, and returns the size
-// of all of them. Unless isForced is set, it does nothing if it has read the same sections before.
+// KeepCached reads the snapshots' files into the page cache and the page tables if they fit in maxBytes, and returns
+// their size. Unless isForced is set, it does nothing if it has read the same files before. It must be forced from time
+// to time, or other files displace the parts that pages seldom read.
 //
-// The kernel evicts what was read longest ago, so it reads the most valuable sections last, and all of them whenever a
-// build has displaced some. It must be forced from time to time, or other files displace those that pages seldom read.
+// If they do not fit, reads load what they need in batches (read_uncached.go), and the kernel keeps the most used.
 func KeepCached(snapshots []*Snapshot, maxBytes int, isForced bool) (byteCount int) {
 	var sections []cachedSection
 	for _, s := range snapshots {
@@ -46,32 +46,25 @@ func KeepCached(snapshots []*Snapshot, maxBytes int, isForced bool) (byteCount i
 	slices.SortFunc(sections, func(a, b cachedSection) int {
 		return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), cmp.Compare(b.first, a.first))
 	})
-	fittingCount := 0
 	for _, c := range sections {
 		byteCount += c.base.SectionSizes[c.section]
 		if c.section == rowsSection {
 			c.base.hasUncachedRows.Store(byteCount > maxBytes)
 		}
-		if byteCount <= maxBytes {
-			fittingCount++
-			isForced = c.section == mainSection && !c.base.isCached.Swap(true) || isForced
-		}
 	}
+	isEvictable := byteCount > maxBytes
 	for _, c := range sections {
-		c.base.isEvictable.Store(fittingCount < len(sections))
+		isNew, hasChanged := !c.base.isAdvised.Swap(true), c.base.isEvictable.Swap(isEvictable) != isEvictable
+		isForced = isForced || isNew || hasChanged
 	}
+	// The kernel evicts what was read longest ago, so the most valuable sections come last.
 	for index := len(sections) - 1; index >= 0 && isForced; index-- {
 		b := sections[index].base
 		data := b.sections[sections[index].section].data
-		start := cap(b.mapping) - cap(data)
-		// While some sections do not fit, their reads evict pages of all, and readahead would multiply each miss.
-		if fittingCount == len(sections) {
-			vfs.KeepCached(b.mapping, start, start+len(data))
+		if start := cap(b.mapping) - cap(data); isEvictable {
+			vfs.AllowEviction(b.mapping, start, start+len(data))
 		} else {
-			vfs.DisableReadahead(b.mapping, start, start+len(data))
-			if index < fittingCount {
-				vfs.Load(b.mapping, start, start+len(data))
-			}
+			vfs.KeepCached(b.mapping, start, start+len(data))
 		}
 		runtime.KeepAlive(b)
 	}

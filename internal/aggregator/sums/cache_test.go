@@ -21,9 +21,9 @@ func TestRowsGiveWayToEveryMainSectionAndReadsStayExact(t *testing.T) {
 		}
 		for _, p := range snapshots[0].periods {
 			b := p.base.getIfBuilt()
-			if !b.isCached.Load() || b.hasUncachedRows.Load() != (maxBytes == mainBytes) {
-				t.Errorf("with maxBytes=%d, the period from %s has isCached=%t and hasUncachedRows=%t",
-					maxBytes, p.first, b.isCached.Load(), b.hasUncachedRows.Load())
+			if b.isEvictable.Load() != (maxBytes == mainBytes) || b.hasUncachedRows.Load() != (maxBytes == mainBytes) {
+				t.Errorf("with maxBytes=%d, the period from %s has isEvictable=%t and hasUncachedRows=%t",
+					maxBytes, p.first, b.isEvictable.Load(), b.hasUncachedRows.Load())
 			}
 		}
 		f.checkReads(100)

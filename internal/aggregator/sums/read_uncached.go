@@ -6,18 +6,23 @@ import (
 	"github.com/storesum/storesum/internal/vfs"
 )
 
-// A disk serves sixteen reads in the time of two single ones. So from a read's first page of an uncached section on,
-// its requests are deferred. Their entries of the directories are then loaded in one batch, and their pages in another.
+// A disk serves sixteen reads in the time of two single ones. So from a read's first page that may be uncached on, its
+// requests are deferred. Their entries of the directories are then loaded in one batch, and their pages in another.
 
 // maxDeferredCount bounds the memory of the requests, and the page cache that one batch needs, to a few megabytes.
 const maxDeferredCount = 2048
 
+// Blocker lets other work have the core of a read that waits for the disk.
+type Blocker interface {
+	RunBlocking(wait func())
+}
+
 // diskReader holds the deferred requests, which follow those of the pipeline.
 type diskReader struct {
-	// RunBlocking is nil, or calls wait, which uses no core and takes at least one access to the disk.
-	RunBlocking func(wait func())
-	deferred    []pageRequest
-	batch       vfs.ReadBatch
+	// Blocker may be nil.
+	Blocker  Blocker
+	deferred []pageRequest
+	batch    vfs.ReadBatch
 }
 
 // entryLocation names an entry of a base's section.
@@ -74,8 +79,8 @@ func (r *Reader) loadEntries(entries iter.Seq[entryLocation]) {
 func (d *diskReader) readBatch() {
 	switch {
 	case !d.batch.Start():
-	case d.RunBlocking != nil:
-		d.RunBlocking(d.batch.Wait)
+	case d.Blocker != nil:
+		d.Blocker.RunBlocking(d.batch.Wait)
 	default:
 		d.batch.Wait()
 	}

@@ -47,6 +47,9 @@ type Target struct {
 
 var scannerPool = sync.Pool{New: func() any { return &Scanner{vector: new(sums.Vector), spare: new(sums.Vector)} }}
 
+// SetBlocker makes the scanner wait for the disk through blocker.
+func (s *Scanner) SetBlocker(blocker sums.Blocker) { s.shards.reader.Blocker = blocker }
+
 // NewScanner returns a scanner with empty tables. memories is aligned with g.Indexes. The caller must close it.
 func NewScanner(ctx context.Context, g *Group, memories []*MemoryReservation) *Scanner {
 	s := scannerPool.Get().(*Scanner)
