@@ -84,7 +84,9 @@ type batchRun struct {
 type batchEntry struct {
 	job
 	digest scan.QueryDigest
-	query  *scan.ResolvedQuery
+	// isDependent is set if the query has stores_of.
+	isDependent bool
+	query       *scan.ResolvedQuery
 	// stores is the plan's selection, or an empty one if stores_of leaves no store.
 	stores         *layout.Selection
 	result         *model.Result
@@ -119,7 +121,7 @@ func (r *batchRun) planQueries(ctx context.Context) error {
 	}
 	for index := range r.queries {
 		entry := &r.entries[index]
-		entry.digest = scan.ComputeDigest(&r.queries[index])
+		entry.digest, entry.isDependent = scan.ComputeDigest(&r.queries[index]), r.queries[index].StoresOf != nil
 		if index < len(refusals) && refusals[index] != nil {
 			entry.err = refusals[index]
 			continue
@@ -176,9 +178,10 @@ func (r *batchRun) planEntry(entry *batchEntry) {
 }
 
 // listEntries returns the entries without an error that do, or do not, have stores_of.
-func (r *batchRun) listEntries(isDependent bool) (entries []*batchEntry) {
+func (r *batchRun) listEntries(isDependent bool) []*batchEntry {
+	entries := make([]*batchEntry, 0, MaxBatchSize) // That stays on the caller's stack.
 	for index := range r.entries {
-		if r.entries[index].err == nil && (r.queries[index].StoresOf != nil) == isDependent {
+		if r.entries[index].err == nil && r.entries[index].isDependent == isDependent {
 			entries = append(entries, &r.entries[index])
 		}
 	}

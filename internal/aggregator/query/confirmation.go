@@ -132,6 +132,9 @@ func (r *batchRun) checkMinVersions(jobs []job) error {
 // an equal share of the range.
 func (r *batchRun) checkMagnitudes(p *scan.Plan) error {
 	const maxSum = 1 << 62
+	if r.cuts.Status.MaxMagnitude*float64(len(p.Selection.Shards)) <= maxSum {
+		return nil
+	}
 	for _, stores := range p.Selection.Shards {
 		status := r.cuts.Status.Statuses[stores.Code]
 		if status != nil && status.State.Magnitude*float64(len(p.Selection.Shards)) > maxSum {

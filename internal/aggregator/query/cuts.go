@@ -60,15 +60,14 @@ func (c *Coordinator) confirmCuts(
 		cuts.Unavailable.Add(code)
 	}
 	for _, shard := range shards {
-		if cuts.IDs[shard] == (cut.ID{}) {
+		if id := cuts.IDs[shard]; id == (cut.ID{}) {
 			cuts.Unavailable.AddAll(l.Shards[shard].StoreSet)
-			continue
-		}
-		status := cuts.Status.Statuses[shard]
-		if status == nil || status.State.Cut != cuts.IDs[shard] {
+		} else if id != cuts.Status.Cuts[shard] {
 			panic(fmt.Sprintf("the reader's data of shard %d is not that of its verdict", shard))
 		}
-		for _, code := range status.Unavailable {
+	}
+	for _, code := range cuts.Status.Unavailable {
+		if cuts.IDs[l.StoreLayouts[code].Shard] != (cut.ID{}) {
 			cuts.Unavailable.Add(code)
 		}
 	}

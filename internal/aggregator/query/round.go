@@ -62,13 +62,12 @@ func (r *batchRun) prepareJob(jobs []job, index int, sums *jobSums) error {
 		j.hasSpanCells = jobs[sameIndex].hasSpanCells
 		return nil
 	}
-	for _, stores := range j.plan.Selection.Shards {
-		if r.cuts.IDs[stores.Code] != (cut.ID{}) {
-			status := r.cuts.Status.Statuses[stores.Code]
-			sums.postings.AddMarks(&j.plan.Scope, r.revision.RemoveStores(stores, r.cuts.Unavailable), status)
-			j.hasSpanCells = j.hasSpanCells || status.State.HasSpanCells(j.plan.Ranges)
-		}
-	}
+	status := r.cuts.Status
+	sums.postings = status.FindPostings(&j.plan.Scope, r.cuts.Unavailable)
+	j.hasSpanCells = slices.ContainsFunc(j.plan.Ranges, status.SpanDays.Overlaps) &&
+		slices.ContainsFunc(j.plan.Selection.Shards, func(stores *layout.ShardSelection) bool {
+			return r.cuts.IDs[stores.Code] != (cut.ID{}) && status.Statuses[stores.Code].State.HasSpanCells(j.plan.Ranges)
+		})
 	if len(j.plan.Ranges) > 1 {
 		input := r.getReaderInput()
 		j.needsLeftOut = j.hasSpanCells || !slices.ContainsFunc(input.Sums, func(part scan.ReaderSums) bool {

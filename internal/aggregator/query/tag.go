@@ -9,14 +9,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
-	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 )
 
 // tagInput collects what an answer depends on.
@@ -56,10 +52,12 @@ func (r *batchRun) computeTags(now coverage.ChainTime) (tags [2]uint64) {
 			input.addWord(r.view.HashTime(&entry.plan.Scope, now))
 			r.addTimesOfSums(input, entry.plan, now)
 		}
-	}
-	for shard, id := range r.cuts.IDs {
-		if id != (cut.ID{}) {
-			input.addWord(r.hashSelectedStores(chain.ShardCode(shard)))
+		// A query with stores_of has some of the stores of an earlier one.
+		hasSameStores := func(other batchEntry) bool {
+			return other.err == nil && !other.isDependent && other.stores.HasSameStores(entry.stores)
+		}
+		if !entry.isDependent && !slices.ContainsFunc(r.entries[:index], hasSameStores) {
+			input.addWord(r.cuts.Status.HashStores(entry.stores, r.cuts.Unavailable))
 		}
 	}
 	for _, word := range r.cuts.Unavailable {
@@ -97,23 +95,4 @@ func (r *batchRun) addTimesOfSums(input *tagInput, p *scan.Plan, now coverage.Ch
 	if retentionDays > 0 && slices.ContainsFunc(p.Ranges, mayExpire) {
 		input.addWord(uint64(now.GetLatest() / cell.SecondsPerHour))
 	}
-}
-
-// hashSelectedStores hashes the state of those available stores of a shard that a query selects. Other stores must not
-// change the tag, because the caller's token may not permit them.
-func (r *batchRun) hashSelectedStores(shard chain.ShardCode) uint64 {
-	var buffer [16]uint64 // That is enough for most shards.
-	status, storeIndexes := r.cuts.Status.Statuses[shard], model.StoreSet(buffer[:0])
-	for index := range r.entries {
-		entry := &r.entries[index]
-		if entry.err != nil || r.queries[index].StoresOf != nil || entry.stores.FindShard(shard) == nil {
-			continue
-		}
-		stores := r.revision.RemoveStores(entry.stores.FindShard(shard), r.cuts.Unavailable)
-		if stores.IsWhole() {
-			return status.HashStores(stores.All)
-		}
-		storeIndexes.AddAll(model.StoreSet(stores.All))
-	}
-	return status.HashStores(sums.Bitmap(storeIndexes))
 }

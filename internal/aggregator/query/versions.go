@@ -32,7 +32,7 @@ func (r *batchRun) listVersionSegments(selected *layout.Selection) []model.Versi
 }
 
 // listVersions returns the available stores that any answered query selects, and their versions by ascending code.
-func (r *batchRun) listVersions() (stores model.StoreSet, versions []uint64) {
+func (r *batchRun) listVersions() (stores model.StoreSet, _ []uint64) {
 	for _, entry := range r.listEntries(false) {
 		stores.AddAll(entry.stores.StoreSet)
 	}
@@ -42,13 +42,5 @@ func (r *batchRun) listVersions() (stores model.StoreSet, versions []uint64) {
 	for len(stores) > 0 && stores[len(stores)-1] == 0 {
 		stores = stores[:len(stores)-1]
 	}
-	if stores.Count() == len(r.revision.StoreLayouts) {
-		return stores, r.cuts.Status.ListVersions()
-	}
-	versions = make([]uint64, 0, stores.Count())
-	for code := range stores.IterateCodes() {
-		store := &r.revision.StoreLayouts[code]
-		versions = append(versions, r.cuts.Status.Statuses[store.Shard].Versions[store.IndexInShard])
-	}
-	return stores, versions
+	return stores, r.cuts.Status.ListVersions(stores)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/cell"
@@ -26,7 +27,7 @@ func (n *testNode) sendFrame(sealer *testNode, base cut.ID, next *cut.Cut) []byt
 
 func describeStatus(snapshot *Snapshot, tracker *coverage.Tracker) string {
 	status := snapshot.GetStatus(tracker)
-	return fmt.Sprint(status.ListVersions(), status.Statuses[0].Unavailable)
+	return fmt.Sprint(status.ListVersions(model.StoreSet{1<<testStoreCount - 1}), status.Statuses[0].Unavailable)
 }
 
 func TestFrameFormatIsPinned(t *testing.T) {

@@ -1,10 +1,10 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,14 +46,20 @@ type keptCuts struct {
 	current atomic.Pointer[keptList]
 }
 
+// keptEntry repeats the id, so that a search reads no cut.
+type keptEntry struct {
+	id cut.ID
+	*keptCut
+}
+
 // keptList is immutable. isReplaced is closed once it has a successor, if anyone waits for that.
 type keptList struct {
-	byShard    map[chain.ShardCode][]*keptCut
+	byShard    [][]keptEntry
 	isReplaced chan struct{}
 }
 
-func (k *keptCuts) listCuts(shard chain.ShardCode) []*keptCut {
-	if list := k.current.Load(); list != nil {
+func (k *keptCuts) listCuts(shard chain.ShardCode) []keptEntry {
+	if list := k.current.Load(); list != nil && int(shard) < len(list.byShard) {
 		return list.byShard[shard]
 	}
 	return nil
@@ -61,8 +67,8 @@ func (k *keptCuts) listCuts(shard chain.ShardCode) []*keptCut {
 
 func (k *keptCuts) findCut(shard chain.ShardCode, id cut.ID) *keptCut {
 	for _, kept := range slices.Backward(k.listCuts(shard)) {
-		if kept.cut.ID == id {
-			return kept
+		if kept.id == id {
+			return kept.keptCut
 		}
 	}
 	return nil
@@ -72,18 +78,16 @@ func (k *keptCuts) findCut(shard chain.ShardCode, id cut.ID) *keptCut {
 func (k *keptCuts) replaceCut(c *cut.Cut, added *keptCut) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	cuts := slices.DeleteFunc(slices.Clone(k.listCuts(c.Shard)), func(kept *keptCut) bool { return kept.cut.ID == c.ID })
+	cuts := slices.DeleteFunc(slices.Clone(k.listCuts(c.Shard)), func(kept keptEntry) bool { return kept.id == c.ID })
 	if added != nil {
-		cuts = append(cuts, added)
+		cuts = append(cuts, keptEntry{c.ID, added})
 	}
-	next := &keptList{byShard: map[chain.ShardCode][]*keptCut{}}
-	old := k.current.Load()
-	if old != nil {
-		maps.Copy(next.byShard, old.byShard)
-	}
+	old, next := cmp.Or(k.current.Load(), &keptList{}), &keptList{}
+	next.byShard = make([][]keptEntry, max(len(old.byShard), int(c.Shard)+1))
+	copy(next.byShard, old.byShard)
 	next.byShard[c.Shard] = cuts
 	k.current.Store(next)
-	if old != nil && old.isReplaced != nil {
+	if old.isReplaced != nil {
 		close(old.isReplaced)
 	}
 }
@@ -180,7 +184,7 @@ func addConflictGaps(snapshot *sums.Snapshot, state *coverage.ShardState) *sums.
 // cut then retains no older sums, so a caller that maintains them must call this after each change.
 func (r *Reader) GetLatestCut(l *layout.Layout, shard chain.ShardCode) (latest *OwnedCut) {
 	for _, kept := range r.kept.listCuts(shard) {
-		latest = r.getOwnedCut(l, kept)
+		latest = r.getOwnedCut(l, kept.keptCut)
 	}
 	return latest
 }
@@ -205,7 +209,7 @@ func (r *Reader) awaitPublication(ctx context.Context, shard chain.ShardCode, id
 	defer timer.Stop()
 	for {
 		isChanged := r.kept.watchChanges()
-		isLater := func(other *keptCut) bool { return other.cut.Covers(id) }
+		isLater := func(other keptEntry) bool { return other.cut.Covers(id) }
 		if kept := r.kept.findCut(shard, id); kept != nil || slices.ContainsFunc(r.kept.listCuts(shard), isLater) {
 			return r.kept.findCut(shard, id)
 		}

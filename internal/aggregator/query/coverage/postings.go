@@ -2,6 +2,7 @@ package coverage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/memo"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -24,6 +26,9 @@ type LatePostings struct {
 // postingIndex holds the two bitmaps of each store's wire.PostedLate, transposed. They change only when a day closes,
 // so successive statuses share it.
 type postingIndex struct{ marks, crossedDayEnds storesByDay }
+
+// lazyPostingIndex is built by the first query that needs it.
+type lazyPostingIndex struct{ getIndex func() *postingIndex }
 
 // storesByDay holds a set of one shard's stores for each day.
 type storesByDay struct {
@@ -90,22 +95,107 @@ func (p *LatePostings) Merge(other LatePostings) {
 	p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || other.IsAcrossRangeEnd
 }
 
+// markedStores holds the stores whose summaries have a posting in one range.
+type markedStores struct {
+	// crossing has those of all with a posting across an end of the range.
+	all, crossing model.StoreSet
+}
+
+// addShard adds the marks of those stores of status that are in selected.
+func (m *markedStores) addShard(status *Status, selected sums.Bitmap, days cell.DayRange) {
+	var buffers [2][16]uint64 // That is enough for most shards.
+	index := status.postings.getIndex()
+	inRange := index.marks.findStores(buffers[0][:], selected, days)
+	status.shard.AddCodes(&m.all, inRange)
+	for _, end := range [...]cell.Day{days.First - 1, days.Last} {
+		crossing := index.crossedDayEnds.findStores(buffers[1][:], inRange, cell.DayRange{First: end, Last: end})
+		status.shard.AddCodes(&m.crossing, crossing)
+	}
+}
+
 // AddMarks adds the postings that the summaries of stores have in the ranges of scope.
 func (p *LatePostings) AddMarks(scope *layout.Scope, stores *layout.ShardSelection, status *Status) {
-	var buffers [3][16]uint64 // That is enough for most shards.
-	index, marked := status.getPostingIndex(), append(buffers[0][:0], make(sums.Bitmap, len(stores.All))...)
+	marked := markedStores{all: p.Stores}
 	for _, days := range scope.Ranges {
-		inRange := index.marks.findStores(buffers[1][:], stores.All, days)
-		for wordIndex, word := range inRange {
-			marked[wordIndex] |= word
-		}
-		for _, end := range [...]cell.Day{days.First - 1, days.Last} {
-			p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || slices.ContainsFunc(
-				index.crossedDayEnds.findStores(buffers[2][:], inRange, cell.DayRange{First: end, Last: end}),
-				func(word uint64) bool { return word != 0 })
-		}
+		marked.addShard(status, stores.All, days)
 	}
-	status.shard.AddCodes(&p.Stores, marked)
+	p.Stores, p.IsAcrossRangeEnd = marked.all, p.IsAcrossRangeEnd || len(marked.crossing) > 0
+}
+
+// chainPostings caches the markedStores of the whole chain by range. Successive cuts share it until a mark changes.
+type chainPostings struct {
+	indexes []*lazyPostingIndex // By shard.
+	byRange memo.Cache[markedStores]
+}
+
+func (t *Tracker) getChainPostings(statuses []*Status) *chainPostings {
+	hasIndex := func(index *lazyPostingIndex, status *Status) bool { return index == status.getPostings() }
+	if last := t.postings.Load(); last != nil && slices.EqualFunc(last.indexes, statuses, hasIndex) {
+		return last
+	}
+	next := &chainPostings{indexes: make([]*lazyPostingIndex, len(statuses))}
+	for shard, status := range statuses {
+		next.indexes[shard] = status.getPostings()
+	}
+	t.postings.Store(next)
+	return next
+}
+
+// getPostings returns nil for a nil status.
+func (s *Status) getPostings() *lazyPostingIndex {
+	if s == nil {
+		return nil
+	}
+	return s.postings
+}
+
+// FindPostings returns the result of AddMarks for the stores of scope that are not in unavailable.
+func (c *ChainStatus) FindPostings(scope *layout.Scope, unavailable model.StoreSet) (p LatePostings) {
+	l, selected := c.Tracker.layout, scope.Selection.StoreSet
+	if 4*len(scope.Selection.Shards) < len(c.Statuses) { // A miss of the cache would cost many times as much.
+		for _, stores := range scope.Selection.Shards {
+			if status := c.Statuses[stores.Code]; status != nil {
+				p.AddMarks(scope, l.RemoveStores(stores, unavailable), status)
+			}
+		}
+		return p
+	}
+	for _, days := range scope.Ranges {
+		marked := c.getMarkedStores(days)
+		stores := removeStores(marked.all.Intersect(selected), unavailable)
+		if p.Stores == nil {
+			p.Stores = stores
+		} else {
+			p.Stores.AddAll(stores)
+		}
+		p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || len(removeStores(marked.crossing.Intersect(selected), unavailable)) > 0
+	}
+	return p
+}
+
+func (c *ChainStatus) getMarkedStores(days cell.DayRange) markedStores {
+	key := binary.LittleEndian.AppendUint64(make([]byte, 0, 8), uint64(uint32(days.First))<<32|uint64(uint32(days.Last)))
+	return c.postings.byRange.GetValue(key, func() (marked markedStores, byteCount int) {
+		var everyStore sums.Bitmap
+		for _, status := range c.Statuses {
+			if status != nil {
+				everyStore = sums.AppendFirstIndexes(everyStore[:0], len(status.Versions))
+				marked.addShard(status, everyStore, days)
+			}
+		}
+		return marked, 8 * (cap(marked.all) + cap(marked.crossing))
+	})
+}
+
+// removeStores changes stores, and returns it without trailing zeros.
+func removeStores(stores, removed model.StoreSet) model.StoreSet {
+	for index := range min(len(stores), len(removed)) {
+		stores[index] &^= removed[index]
+	}
+	for len(stores) > 0 && stores[len(stores)-1] == 0 {
+		stores = stores[:len(stores)-1]
+	}
+	return stores
 }
 
 // AddSpanCells adds the multi-day cells, which only gateways without a day close have released. Each is booked on its

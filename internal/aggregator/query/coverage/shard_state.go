@@ -67,8 +67,10 @@ func NewShardState(c *cut.Cut, cells *storage.ShardSnapshot, previous *ShardStat
 	return s
 }
 
+var noSpanDays = cell.DayRange{First: cell.MaxDay, Last: -1}
+
 func findSpanDays(cells *storage.ShardSnapshot) cell.DayRange {
-	days := cell.DayRange{First: cell.MaxDay, Last: -1}
+	days := noSpanDays
 	err := cells.VisitSpanCells(0, cell.MaxDay, true, func(span *storage.SpanCell) {
 		days = cell.DayRange{First: min(days.First, span.Day), Last: max(days.Last, span.LastDay())}
 	})

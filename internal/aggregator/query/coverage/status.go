@@ -5,12 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/replica"
-	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -50,11 +47,13 @@ type Status struct {
 	// kind of each wire.Caveat. Successive statuses share it, and productCaveats, until one changes.
 	caveats, productCaveats []int32
 	// releasedCounts counts the stores that enter the median, by the time up to which they have released.
-	releasedCounts  []releasedCount
-	shard           *layout.Shard
-	summaries       []*wire.Summary // By store index.
-	getPostingIndex func() *postingIndex
-	getFingerprint  func() uint64
+	releasedCounts []releasedCount
+	shard          *layout.Shard
+	summaries      []*wire.Summary // By store index.
+	postings       *lazyPostingIndex
+	// storeHashes has, by store index, a hash of all that an answer takes from the store. hashSum is their sum.
+	storeHashes []uint64
+	hashSum     uint64
 }
 
 // emptyStatus has no store.
@@ -74,7 +73,8 @@ func buildStatus(l *layout.Layout, shard chain.ShardCode, state *ShardState, pre
 	status := &Status{
 		State: state, shard: &l.Shards[shard], summaries: make([]*wire.Summary, len(codes)),
 		Versions: make([]uint64, len(codes)), ReleasedThrough: make([]int64, len(codes)),
-		FirstDays: make([]int32, len(codes)), withholding: make([]int32, 0, withholdingWidth*len(codes)),
+		FirstDays: make([]int32, len(codes)), storeHashes: make([]uint64, len(codes)),
+		withholding: make([]int32, 0, withholdingWidth*len(codes)),
 	}
 	var unavailable []chain.StoreCode
 	if previous != nil {
@@ -105,16 +105,16 @@ func buildStatus(l *layout.Layout, shard chain.ShardCode, state *ShardState, pre
 		status.productCaveats = selectProductCaveats(caveats)
 	}
 	if summaries := status.summaries; previous != nil && slices.EqualFunc(summaries, previous.summaries, hasSameMarks) {
-		status.getPostingIndex = previous.getPostingIndex
+		status.postings = previous.postings
 	} else {
-		status.getPostingIndex = sync.OnceValue(func() *postingIndex { return newPostingIndex(summaries) })
+		status.postings = &lazyPostingIndex{sync.OnceValue(func() *postingIndex { return newPostingIndex(summaries) })}
 	}
 	indexStatus(l, shard, status)
 	return status
 }
 
 func (s *Status) addStore(l *layout.Layout, index int32, code chain.StoreCode, state StoreState) {
-	store, entry := &l.StoreLayouts[code], &l.Catalog.Stores[code]
+	store, entry, gapStart := &l.StoreLayouts[code], &l.Catalog.Stores[code], len(s.gaps)
 	if state.IsUnavailable || entry.IsMissing || replica.IsRestored(state.Summary, state.RestoreEpoch, entry) {
 		s.Unavailable = append(s.Unavailable, code)
 	}
@@ -125,6 +125,12 @@ func (s *Status) addStore(l *layout.Layout, index int32, code chain.StoreCode, s
 		s.addGap(index, int32(state.Conflict.First), int32(state.Conflict.Last), wire.Gap_SECOND_GATEWAY)
 	}
 	s.Versions[index], s.FirstDays[index] = state.Summary.GetVersion(), int32(findFirstRecordedDay(store, state))
+	// A conflict, or an epoch past the accepted loss of a restore, changes the gaps without a new version.
+	hash := hashWords(int64(code), int64(s.Versions[index]))
+	for gap := range slices.Chunk(s.gaps[gapStart:], gapWidth) {
+		hash = hashWords(int64(hash), int64(gap[1]), int64(gap[2]), int64(gap[3]))
+	}
+	s.storeHashes[index] = hash
 }
 
 // copyStores appends what previous holds for the store indexes from start to end, exclusive.
@@ -132,6 +138,7 @@ func (s *Status) copyStores(previous *Status, start, end int) {
 	if start == end {
 		return
 	}
+	copy(s.storeHashes[start:end], previous.storeHashes[start:])
 	copy(s.Versions[start:end], previous.Versions[start:])
 	copy(s.ReleasedThrough[start:end], previous.ReleasedThrough[start:])
 	copy(s.FirstDays[start:end], previous.FirstDays[start:])
@@ -210,31 +217,7 @@ func indexStatus(l *layout.Layout, shard chain.ShardCode, status *Status) {
 		}
 		return packed
 	})
-	status.getFingerprint = sync.OnceValue(func() uint64 {
-		return status.hashStores(sums.AppendFirstIndexes(nil, len(status.Versions)))
-	})
-}
-
-// HashStores hashes all that an answer takes from the available stores with storeIndexes, apart from the catalog.
-func (s *Status) HashStores(storeIndexes sums.Bitmap) uint64 {
-	if storeIndexes.Count() == len(s.Versions) {
-		return s.getFingerprint()
+	for _, hash := range status.storeHashes {
+		status.hashSum += hash
 	}
-	return s.hashStores(storeIndexes)
-}
-
-func (s *Status) hashStores(storeIndexes sums.Bitmap) uint64 {
-	input := make([]byte, 0, 2048) // That stays on the stack for most shards.
-	for index := range storeIndexes.IterateStores {
-		input = binary.AppendUvarint(input, s.Versions[index])
-	}
-	// A conflict, or an epoch past the accepted loss of a restore, changes the gaps without a new version.
-	for gap := range slices.Chunk(s.gaps, gapWidth) {
-		if wire.Gap_Reason(gap[gapWidth-1]) != wire.Gap_NO_TRANSACTIONS && storeIndexes.Contains(int(gap[0])) {
-			for _, value := range gap {
-				input = binary.AppendVarint(input, int64(value))
-			}
-		}
-	}
-	return xxh3.Hash(input)
 }

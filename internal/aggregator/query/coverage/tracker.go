@@ -18,6 +18,7 @@ type Tracker struct {
 	chainIndex      atomic.Pointer[chainIndex]
 	chainIndexMutex sync.Mutex
 	chainVersions   atomic.Pointer[chainVersions]
+	postings        atomic.Pointer[chainPostings]
 	gapGroups       memo.Cache[GapGroup]
 }
 
