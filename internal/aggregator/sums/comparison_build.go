@@ -55,7 +55,7 @@ func (c *dayCursor) moveTo(day cell.Day) (*dayStates, error) {
 		c.periodIndex, c.base = c.periodIndex+1, nil
 	}
 	if c.periodIndex == len(c.periods) || c.periods[c.periodIndex].first > day {
-		clear(c.hasSales)
+		c.hasSales.setDifference(c.sales.getStores(day), nil)
 		return c.states.getStates(c.entry, day), nil
 	}
 	p := c.periods[c.periodIndex]

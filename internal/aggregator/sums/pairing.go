@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/cell"
@@ -46,15 +48,18 @@ func convertToDay(instant int64) cell.Day {
 }
 
 func (s *Snapshot) describeStore(store int) *storeHistory {
+	return s.Schema.newStoreHistory(store, s.Cells.GetSummary(store), s.findFirstSalesDay)
+}
+
+func (s *Schema) newStoreHistory(store int, summary *wire.Summary, findFirstSalesDay func(int) cell.Day) *storeHistory {
 	h := &storeHistory{
-		store: s.Schema.Stores[store], calendar: s.Schema.Calendars[store],
-		summary:    clearing.AdjustSummary(s.Cells.GetSummary(store), s.Schema.Stores[store]),
-		closeDelay: int64((s.Schema.LateWindow + clearing.CloseAllowance).Seconds()),
+		store: s.Stores[store], calendar: s.Calendars[store], summary: clearing.AdjustSummary(summary, s.Stores[store]),
+		closeDelay: int64((s.LateWindow + clearing.CloseAllowance).Seconds()),
 	}
 	day := convertToDay(h.summary.GetReleasedThrough())
 	h.unsettled = cell.DayRange{First: day - maxZoneDays - cell.Day(h.closeDelay/cell.SecondsPerDay), Last: day + 1}
 	if h.summary != nil && h.summary.RecordingSince == 0 {
-		h.firstSalesDay = s.findFirstSalesDay(store)
+		h.firstSalesDay = findFirstSalesDay(store)
 	}
 	for _, caveat := range h.summary.GetCaveats() {
 		if caveat.Kind == wire.Caveat_UNALLOCATED_REPLAY {
@@ -62,6 +67,12 @@ func (s *Snapshot) describeStore(store int) *storeHistory {
 		}
 	}
 	return h
+}
+
+// addGap makes the store's days what they would be if its summary, which is not nil, had gap too.
+func (h *storeHistory) addGap(gap *wire.Gap) {
+	h.summary = proto.CloneOf(h.summary)
+	h.summary.Gaps = append(h.summary.Gaps, gap)
 }
 
 // findFirstSalesDay returns endOfDays if the store has no sales. It skips unreadable days, which hide the store soon.

@@ -41,6 +41,8 @@ type Snapshot struct {
 	// overlayBytes is the sum of that of periods.
 	overlayBytes int
 	states       timeline
+	// sales is set only in the snapshot of a PairingState, which has no periods.
+	sales salesDays
 	// hidden has the stores whose cells are in the sums, but which Cells does not show. Reads leave them out.
 	hidden Bitmap
 	// prepared is nil or valid before preparedEnd, which is 0 if it is nil.

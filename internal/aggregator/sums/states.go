@@ -3,8 +3,6 @@ package sums
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -216,8 +214,7 @@ func (s *Snapshot) CopyWithGap(store int, gap *wire.Gap) *Snapshot {
 		return s
 	}
 	result, oldRuns := *s, history.listRuns()
-	history.summary = proto.CloneOf(history.summary)
-	history.summary.Gaps = append(history.summary.Gaps, gap)
+	history.addGap(gap)
 	result.states = s.states.clone()
 	result.states.replaceRuns(store, oldRuns, history.listRuns())
 	result.finishChanges(result.findPreparedEnd())

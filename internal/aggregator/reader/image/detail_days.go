@@ -1,0 +1,105 @@
+package image
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// detailLeadTime is how long before a day starts the hours that it will be compared with are loaded.
+const detailLeadTime = 2 * time.Hour
+
+// detailPlan says which hours the presets of some business days read.
+type detailPlan struct {
+	// days has those of every store, and offsets those of the presets.
+	days, offsets []cell.Day
+}
+
+// planDetail returns the plan of the business days that a shard's stores have at now, or soon will.
+func planDetail(schema *sums.Schema, now time.Time, listPresets func(today cell.Day) sums.Presets) (p detailPlan) {
+	var currentDays []cell.Day
+	var calendars []sums.Calendar
+	for _, c := range schema.Calendars {
+		if slices.Contains(calendars, c) {
+			continue
+		}
+		calendars = append(calendars, c)
+		for _, instant := range [...]time.Time{now, now.Add(detailLeadTime)} {
+			if day, _ := c.(*layout.Calendar).Rules.GetSlot(instant); !slices.Contains(currentDays, day) {
+				currentDays = append(currentDays, day)
+			}
+		}
+	}
+	for _, today := range currentDays {
+		for offset, ranges := range listPresets(today) {
+			p.offsets = append(p.offsets, offset)
+			for _, days := range ranges {
+				// A short range has a chart by hour. A long one has the heat map of its last whole day, and ends in open days.
+				if days.CountDays() > cell.DaysPerWeek {
+					days.First = min(days.Last, today-1)
+				}
+				for day := days.First; day <= days.Last; day++ {
+					p.days = append(p.days, day)
+					if days.Last >= today-cell.DaysPerWeek {
+						p.days = append(p.days, day-offset)
+					}
+				}
+			}
+		}
+	}
+	slices.Sort(p.days)
+	slices.Sort(p.offsets)
+	return detailPlan{slices.Compact(p.days), slices.Compact(p.offsets)}
+}
+
+// listRows returns the rows that the presets read. A comparison cuts both days of a pair at the last hour that is known
+// on either, so the day on which a store has stopped releasing needs the hours of the days that it is paired with.
+func (p *detailPlan) listRows(pairing *sums.PairingState, storeCount int) map[cell.Day]sums.Bitmap {
+	rows, all := map[cell.Day]sums.Bitmap{}, sums.AppendFirstIndexes(nil, storeCount)
+	for _, day := range p.days {
+		rows[day] = all
+	}
+	addRows := func(day cell.Day, stores sums.Bitmap) {
+		if _, hasAll := slices.BinarySearch(p.days, day); !hasAll {
+			union := rows[day]
+			union.AddAll(stores)
+			rows[day] = union
+		}
+	}
+	for day, stores := range pairing.IterateUnfinishedDays {
+		addRows(day, stores)
+		for _, offset := range p.offsets {
+			addRows(day-offset, stores)
+			addRows(day+offset, stores)
+		}
+	}
+	return rows
+}
+
+// keepHours drops the rows outside needed or before firstDay, and returns the others that the sums lack, by day.
+func (s *shardSums) keepHours(needed map[cell.Day]sums.Bitmap, firstDay cell.Day) (missing []dayStores) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	firstDay = max(firstDay, s.firstHourlyDay)
+	for day, t := range s.hours {
+		if needed[day] == nil || day < firstDay {
+			delete(s.hours, day)
+		} else if excess := t.known.Subtract(needed[day]); excess.Count() > t.known.Count()/2 {
+			t.keepStores(needed[day])
+		}
+	}
+	for day, stores := range needed {
+		if t := s.hours[day]; t != nil {
+			stores = stores.Subtract(t.known)
+		}
+		if day >= firstDay && s.hasDay(day) && stores.Count() > 0 {
+			missing = append(missing, dayStores{day, stores})
+		}
+	}
+	slices.SortFunc(missing, func(a, b dayStores) int { return cmp.Compare(a.day, b.day) })
+	return missing
+}

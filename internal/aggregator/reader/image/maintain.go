@@ -1,0 +1,184 @@
+package image
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/cut"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/reader"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+const (
+	// maintenanceInterval is the longest time for which a shard lacks hours, or waits after a failed load.
+	maintenanceInterval = 250 * time.Millisecond
+	// planInterval is the step of the time for which the hours are planned. It is well below detailLeadTime.
+	planInterval = 15 * time.Minute
+	// maxConcurrentLoads bounds the memory of the replies, and the replicas' cores that they take.
+	maxConcurrentLoads = 3
+	// maxBlockingFailures is the number of failed loads after which a shard no longer keeps the node from being ready.
+	maxBlockingFailures = 20
+)
+
+// shardTask maintains one shard. The goroutine that has set isRunning owns the other fields.
+type shardTask struct {
+	*Image
+	owners    reader.Owners
+	shard     chain.ShardCode
+	isRunning atomic.Bool
+	// completed is the input of the last run that left nothing to do.
+	completed    taskInput
+	failureCount int
+	// plan is that of plannedLayout at plannedTime.
+	plan          detailPlan
+	plannedLayout *layout.Layout
+	plannedTime   time.Time
+}
+
+type taskInput struct {
+	id     cut.ID
+	chain  *versionChain
+	layout *layout.Layout
+	// clock is a multiple of planInterval.
+	clock time.Time
+}
+
+// Maintain implements reader.Part.
+func (m *Image) Maintain(ctx context.Context, owners reader.Owners) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { m.applySections(ctx) })
+	var tasks []*shardTask
+	ticker, permits := time.NewTicker(maintenanceInterval), make(chan struct{}, maxConcurrentLoads)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		l, clock := owners.GetLayout(), m.options.GetTime().Truncate(planInterval)
+		for shard, e := range m.view.Load().shards {
+			if shard == len(tasks) {
+				tasks = append(tasks, &shardTask{Image: m, owners: owners, shard: chain.ShardCode(shard)})
+			}
+			t := tasks[shard]
+			if e.version == nil || l == nil || shard >= len(l.Shards) || t.isRunning.Load() ||
+				t.completed == (taskInput{e.version.id, e.chain, l, clock}) {
+				continue
+			}
+			t.isRunning.Store(true)
+			group.Go(func() {
+				defer t.isRunning.Store(false)
+				t.run(ctx, l, clock, permits)
+			})
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-m.hasDroppedShard:
+		}
+	}
+}
+
+// applySections applies each section as it arrives, so that few reads have to.
+func (m *Image) applySections(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.hasSections:
+		}
+		for _, e := range m.view.Load().shards {
+			if e.sums != nil {
+				e.sums.applyThrough(e.version)
+			}
+		}
+	}
+}
+
+func (t *shardTask) getEntry() shardEntry { return t.view.Load().shards[t.shard] }
+
+func (t *shardTask) run(ctx context.Context, l *layout.Layout, clock time.Time, permits chan struct{}) {
+	e, schema := t.getEntry(), l.Shards[t.shard].Schema
+	isComplete, err := false, error(nil)
+	if e.sums != nil {
+		shard, isOpen := e.open(schema)
+		if isComplete = isOpen && len(t.keepHours(shard, l, clock)) == 0; !isOpen {
+			t.editShard(t.shard, func(current *shardEntry) { t.dropSums(current, current.version.id) })
+		}
+	}
+	if !isComplete {
+		permits <- struct{}{}
+		e, isComplete, err = t.loadShard(ctx, l, clock)
+		<-permits
+	}
+	if isComplete {
+		t.completed = taskInput{e.version.id, e.chain, l, clock}
+	}
+	if err != nil && ctx.Err() == nil {
+		t.failureCount++
+		t.options.OnFailure(fmt.Errorf("loading the store image of shard %d: %w", t.shard, err))
+	}
+	if !e.hasBeenLoaded && (isComplete || t.failureCount >= maxBlockingFailures) {
+		t.editShard(t.shard, func(current *shardEntry) { current.hasBeenLoaded = true })
+	}
+}
+
+// keepHours returns the result of shardSums.keepHours for the presets of the shard's current days.
+func (t *shardTask) keepHours(shard Shard, l *layout.Layout, clock time.Time) []dayStores {
+	now := clock
+	if released := time.Unix(shard.FindMedianRelease(), 0).Truncate(planInterval); released.After(now) {
+		now = released // The chain's time is the later of the two.
+	}
+	schema := shard.GetSchema()
+	if t.plannedLayout != l || !t.plannedTime.Equal(now) {
+		listPresets := func(today cell.Day) sums.Presets { return t.options.ListPresets(l.Catalog, today) }
+		t.plan, t.plannedLayout, t.plannedTime = planDetail(schema, now, listPresets), l, now
+	}
+	needed := t.plan.listRows(shard.PairingState, len(schema.Stores))
+	return shard.sums.keepHours(needed, findFirstRetainedDay(l.Catalog, clock.Add(-clockMargin)))
+}
+
+// loadShard loads what the shard lacks. It returns the entry of which it has loaded the hours, if isComplete is set.
+func (t *shardTask) loadShard(
+	ctx context.Context, l *layout.Layout, clock time.Time,
+) (e shardEntry, isComplete bool, err error) {
+	schema := l.Shards[t.shard].Schema
+	load := func(request []byte) ([]byte, error) {
+		return t.owners.Load(ctx, []chain.ShardCode{t.shard}, []cut.ID{e.version.id}, request)
+	}
+	if e = t.getEntry(); e.sums == nil {
+		reply, err := load(nil)
+		if err == nil {
+			e.sums, err = decodeShard(reply, e.version, schema)
+		}
+		if err != nil {
+			return e, false, err
+		}
+		t.editShard(t.shard, func(current *shardEntry) {
+			if current.chain == e.chain {
+				current.sums = e.sums
+			}
+		})
+		e = t.getEntry()
+	}
+	if e.sums == nil {
+		return e, false, nil // A frame without a section has dropped the shard meanwhile.
+	}
+	shard, isOpen := e.open(schema)
+	if !isOpen {
+		return e, false, errOtherProducts
+	}
+	if missing := t.keepHours(shard, l, clock); len(missing) > 0 {
+		var reply []byte
+		if reply, err = load(encodeHoursRequest(missing)); err == nil {
+			err = e.sums.addHours(reply, missing, e.version)
+		}
+	}
+	return e, err == nil, err
+}
+
+var errOtherProducts = errors.New("the replica's catalog has other products, and its cells may have unknown ones")
