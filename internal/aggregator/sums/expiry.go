@@ -44,6 +44,16 @@ func (s *Snapshot) findExpiredStores(day cell.Day, stores Bitmap) (expired Bitma
 	return expired, nil
 }
 
+// CopyAtTimes applies the times of a querypb.Spec, which may be 0.
+func (s *Snapshot) CopyAtTimes(chainTime, overdueThrough int64) *Snapshot {
+	// overdueThrough trails the coordinator's clock by up to 75 minutes. The rest allows for the other replicas' clocks.
+	const clockMargin = 2 * cell.SecondsPerHour
+	if chainTime != 0 {
+		s = s.CopyAtTime(chainTime)
+	}
+	return s.CopyWithRetention(overdueThrough + clockMargin)
+}
+
 // CopyWithRetention returns the snapshot in which no comparison uses hours that some replica may have expired at the
 // Unix time now. Each replica expires them at its own checkpoint, so what this one still has must not decide.
 func (s *Snapshot) CopyWithRetention(now int64) *Snapshot {

@@ -248,9 +248,9 @@ func (c *Comparison) hasDays(days cell.DayRange) bool {
 	return c.Days.First <= days.First && days.Last <= c.Days.Last
 }
 
-// Compare is Snapshot.Compare on the result of applyTimes, which may call CopyAtTime and CopyWithRetention.
-func (p *PairingState) Compare(days cell.DayRange, offset cell.Day, applyTimes func(*Snapshot) *Snapshot) *Comparison {
-	s, cache := applyTimes(p.snapshot), p.cache
+// Compare is Snapshot.Compare after Snapshot.CopyAtTimes.
+func (p *PairingState) Compare(days cell.DayRange, offset cell.Day, chainTime, overdueThrough int64) *Comparison {
+	s, cache := p.snapshot.CopyAtTimes(chainTime, overdueThrough), p.cache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	index := slices.IndexFunc(cache.entries, func(e *cachedComparison) bool { return e.whole.Offset == offset })
@@ -307,14 +307,14 @@ func (c *Comparison) SelectSlots(kind Kind, laterDay cell.Day, store int) block.
 	return c.getPair(laterDay, store).selectSlots(kind)
 }
 
-// FindFirstUnfinishedDay returns the first of days that has a pair of which only some hours are known.
-func (c *Comparison) FindFirstUnfinishedDay(days cell.DayRange) (day cell.Day, found bool) {
-	for day = max(days.First, c.unfinishedDays.First); day <= min(days.Last, c.unfinishedDays.Last); day++ {
+// HasUnfinishedPairs reports whether one of days has a pair of which only some hours are known.
+func (c *Comparison) HasUnfinishedPairs(days cell.DayRange) bool {
+	for day := min(days.Last, c.unfinishedDays.Last); day >= max(days.First, c.unfinishedDays.First); day-- {
 		if len(c.getUnfinished(day)) > 0 {
-			return day, true
+			return true
 		}
 	}
-	return 0, false
+	return false
 }
 
 // PairSlots is some of the slots of one store's pair of days.

@@ -4,113 +4,130 @@ import (
 	"math"
 	"sync"
 
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
 )
 
-// smallestKeys is a max-heap of the smallest keys so far, so its first element is the cutoff. container/heap would take
-// two indirect calls for each level.
-type smallestKeys []uint64
+// rowPosition orders the rows of a ranking: by sort key, and then by the store's rank.
+type rowPosition struct {
+	key  uint64
+	rank uint32
+}
 
-func (h *smallestKeys) reset(count int) {
+func (a rowPosition) isBefore(b rowPosition) bool {
+	return a.key < b.key || a.key == b.key && a.rank < b.rank
+}
+
+// firstPositions is a max-heap of the first positions so far, so its first element is the cutoff. container/heap would
+// take two indirect calls for each level.
+type firstPositions []rowPosition
+
+func (h *firstPositions) reset(count int) {
 	for *h = (*h)[:0]; len(*h) < count; {
-		*h = append(*h, math.MaxUint64)
+		*h = append(*h, rowPosition{math.MaxUint64, math.MaxUint32})
 	}
 }
 
-// replaceLargest inserts a key that is below h[0].
-func (h smallestKeys) replaceLargest(key uint64) {
+// addPosition replaces the cutoff, unless position comes later.
+func (h firstPositions) addPosition(position rowPosition) {
+	if !position.isBefore(h[0]) {
+		return
+	}
 	index := 0
 	for child := 1; child < len(h); child = 2*index + 1 {
-		if child+1 < len(h) && h[child+1] > h[child] {
+		if child+1 < len(h) && h[child].isBefore(h[child+1]) {
 			child++
 		}
-		if h[child] <= key {
+		if !position.isBefore(h[child]) {
 			break
 		}
 		h[index], index = h[child], child
 	}
-	h[index] = key
+	h[index] = position
 }
 
-// rankedPart holds the sort keys of one shard, by store index.
-type rankedPart struct {
-	keys []uint64
-	// isCertain is set for the stores whose row exists, and comes no later than their key says.
-	isCertain []bool
-	// candidates has those of stores that the last call of findCandidates has added to scanned.
-	stores, candidates, scanned sums.Bitmap
-}
-
+// rankedStore bounds the sort key of a store's row, whatever its doubts.
 type rankedStore struct {
-	key         uint64
-	part, index int32
-	isCertain   bool
+	earliestKey, latestKey uint64
+	rank                   uint32
+	// shard is an index into candidateFinder.shards, and index the store's in it.
+	shard, index int32
+	// hasRow is set if the row is known to exist. isEvaluated is set once the keys are those of evaluateKeys.
+	hasRow, isEvaluated bool
 }
 
-// candidateFinder selects the stores of all of a node's shards that can be among the first rows.
+// candidateFinder selects the stores of some shards that can be among the first rows.
 type candidateFinder struct {
-	parts []rankedPart
-	best  smallestKeys
-	// stores has each store whose key was not over the cutoff when it was visited.
+	*ranking
+	days   cell.DayRange
+	shards []*layout.ShardSelection
+	// selectStores returns the Source of some stores of the shard at a position, which is valid until the next call.
+	selectStores func(position int, stores sums.Bitmap) Source
+	// stores ascends by shard and index. It lacks only those that are known to follow the first rows.
 	stores []rankedStore
-	// part holds the candidates that are being scanned.
-	part [1]scanPartition
+	first  firstPositions
+	// selected is the buffer of visitCandidates, and buffers are those of readKeys.
+	selected sums.Bitmap
+	buffers  [4][]int64
 }
 
 var candidateFinderPool = sync.Pool{New: func() any { return new(candidateFinder) }}
 
-// findCutoff returns the key of the last of the first limit certain rows, and sets f.stores.
-func (f *candidateFinder) findCutoff(limit int) uint64 {
-	f.best.reset(limit)
-	f.stores = f.stores[:0]
-	for position := range f.parts {
-		of, cutoff := &f.parts[position], f.best[0]
-		of.candidates = of.candidates[:0]
-		for store, key := range of.keys {
-			if key > cutoff || !of.stores.Contains(store) {
-				continue
-			}
-			f.stores = append(f.stores, rankedStore{key, int32(position), int32(store), of.isCertain[store]})
-			if key < cutoff && of.isCertain[store] {
-				f.best.replaceLargest(key)
-				cutoff = f.best[0]
-			}
-		}
-	}
-	return f.best[0]
+func newCandidateFinder(r *ranking, days cell.DayRange, selectStores func(int, sums.Bitmap) Source) *candidateFinder {
+	f := candidateFinderPool.Get().(*candidateFinder)
+	f.ranking, f.days, f.selectStores = r, days, selectStores
+	f.first.reset(r.limit)
+	return f
 }
 
-// findCandidates sets those of each part. Stores that tie with the last row follow getRank.
-func (f *candidateFinder) findCandidates(limit int, getRank func(part, store int32) uint32) {
-	cutoff := f.findCutoff(limit)
-	ties := f.stores[:0]
-	for _, store := range f.stores {
-		if store.key == cutoff {
-			store.key = uint64(getRank(store.part, store.index))
-			ties = append(ties, store)
-		} else if store.key < cutoff {
-			f.addCandidate(store)
-			if store.isCertain {
-				limit--
-			}
-		}
+func (f *candidateFinder) release() {
+	clear(f.shards)
+	*f = candidateFinder{
+		shards: f.shards[:0], stores: f.stores[:0], first: f.first, selected: f.selected, buffers: f.buffers,
 	}
-	f.best.reset(limit)
-	for _, store := range ties {
-		if store.isCertain && store.key < f.best[0] {
-			f.best.replaceLargest(store.key)
-		}
-	}
-	for _, store := range ties {
-		if store.key <= f.best[0] {
-			f.addCandidate(store)
+	candidateFinderPool.Put(f)
+}
+
+// findCutoff sets the cutoff from the stores that have a row.
+func (f *candidateFinder) findCutoff() {
+	f.first.reset(f.limit)
+	for index := range f.stores {
+		if store := &f.stores[index]; store.hasRow {
+			f.first.addPosition(rowPosition{store.latestKey, store.rank})
 		}
 	}
 }
 
-func (f *candidateFinder) addCandidate(store rankedStore) {
-	if of := &f.parts[store.part]; !of.scanned.Contains(int(store.index)) {
-		of.scanned.Add(int(store.index))
-		of.candidates.Add(int(store.index))
+func (f *candidateFinder) isCandidate(store *rankedStore) bool {
+	return !f.first[0].isBefore(rowPosition{store.earliestKey, store.rank})
+}
+
+func (f *candidateFinder) countCandidates() (count int) {
+	for index := range f.stores {
+		if f.isCandidate(&f.stores[index]) {
+			count++
+		}
 	}
+	return count
+}
+
+// visitCandidates calls visit for each shard with candidates that isIncluded accepts. Those are in selected, and stores
+// has all of the shard's elements of f.stores.
+func (f *candidateFinder) visitCandidates(
+	isIncluded func(*rankedStore) bool, visit func(position int, selected sums.Bitmap, stores []rankedStore) error,
+) (err error) {
+	for stores := f.stores; len(stores) > 0 && err == nil; {
+		count, position := 0, stores[0].shard
+		for f.selected = f.selected[:0]; count < len(stores) && stores[count].shard == position; count++ {
+			if store := &stores[count]; f.isCandidate(store) && isIncluded(store) {
+				f.selected.Add(int(store.index))
+			}
+		}
+		if len(f.selected) > 0 {
+			err = visit(int(position), f.selected, stores[:count])
+		}
+		stores = stores[count:]
+	}
+	return err
 }

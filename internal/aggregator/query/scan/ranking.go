@@ -4,84 +4,43 @@ import (
 	"slices"
 	"time"
 
-	"github.com/storesum/storesum/internal/aggregator/block"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/measures"
 )
 
-// A query for the top stores is scanned in three steps. The first reads only the operands of every store's sort key.
-// The second reads all sums of the candidates, which are the stores that can be among the top rows. The third reads
-// the sums of all stores together, which leaves the table as PruneRecords would.
+// A query for the top stores reads all sums only of the candidates, which are the stores that can be among its rows.
+// Two steps bound each store's sort key, and so narrow them:
 //
-// Invariant: no row comes earlier than its key says. Doubts and folded cells can make its value null, and a lower bound
-// is at most its value. Where that can move a row, the second step evaluates the candidates, and repeats once.
+//  1. readKeys reads only the operands of every store's key (sort_keys.go). That settles most orders by a plain value.
+//  2. evaluateKeys computes the key of the remaining ones as their rows will, from the sides and measures that it needs.
+//
+// The sums of all stores together then go to prunedRecord, less those of the candidates.
 
-// ranking says how a group reads its sort keys.
+// ranking says how a group finds its top stores.
 type ranking struct {
-	// keyPlan reads the columns of a store's row, without those of its bounds.
-	keyPlan *columnPlan
 	outputColumn
 	isDescending bool
-	// operand is the accumulated measure that the key is computed from, beside measures.Sales.
-	operand  *measure
-	measures block.MeasureSet
-	// inputs holds the sums of keyPlan that go to measures.Sales, and to operand.
-	inputs [2][]keyInput
+	limit        int
+	// operands is nil if step 1 cannot bound the keys.
+	operands *keyOperands
 }
 
-// keyInput is one sum of a lane.
-type keyInput struct {
-	source cell.Measure
-	index  int32
-}
+// isPlainValue reports whether no doubt changes the key of a store with sales.
+func (r *ranking) isPlainValue() bool { return r.outputColumn == outputColumn{measure: r.measure} }
 
-// findKeyOperand returns the one accumulated measure that m is computed from beside measures.Sales, which may be that
-// itself. It returns nil for any other m.
-func (m *measure) findKeyOperand() *measure {
-	switch {
-	case m.Kind == measures.KindCellSum && m != comparedCount:
-		return m
-	case m.Operands == nil || m.operands[0].Kind != measures.KindCellSum || m.operands[1].Kind != measures.KindCellSum:
-		return nil
-	case m.operands[0].id == measures.Sales:
-		return m.operands[1]
-	case m.operands[1].id == measures.Sales:
-		return m.operands[0]
-	}
-	return nil
-}
-
-// planRanking returns nil unless keys can have the invariant.
-func (g *Group) planRanking() *ranking {
+// findRanking returns nil unless the group has one row for each store, and few of storeCount are among the top ones.
+func (g *Group) findRanking(storeCount int) *ranking {
 	p := g.plans[0]
-	if p.Spec.Top == nil || len(g.plans) > 1 || p.dimensions != 1<<layout.DimensionStore ||
-		len(p.Spec.GroupedAttributes) > 0 || p.isHourly || len(p.productGroups) != 1 {
+	if p.Spec.Top == nil || storeCount <= 2*int(p.Spec.Top.Limit) || len(g.plans) > 1 || p.isHourly ||
+		p.dimensions != 1<<layout.DimensionStore || len(p.Spec.GroupedAttributes) > 0 || len(p.productGroups) != 1 {
 		return nil
 	}
-	column := p.measures.columnsByName[p.Spec.Top.Column]
-	r := &ranking{outputColumn: column, isDescending: p.Spec.Top.Descending, operand: column.measure.findKeyOperand()}
-	_, previous := r.getSides()
-	if r.operand == nil || r.bound != boundNone && (r.bound == boundLow) != r.isDescending ||
-		p.Ranges[previous.getRangeIndex()].First < r.measure.firstDay {
-		return nil
-	}
-	rowPlan := *p
-	rowPlan.productKey = append([]byte{0}, p.productKey...)
-	rowPlan.targets = slices.DeleteFunc(slices.Clone(p.targets), func(t columnTarget) bool { return t.group != 0 })
-	r.keyPlan = GroupPlans([]*Plan{&rowPlan})[0].columnPlan
-	for kind, transfers := range r.keyPlan.routes[0].transfers {
-		for _, in := range p.inputs[kind] {
-			for index, id := range [...]measures.ID{measures.Sales, r.operand.id} {
-				for _, t := range transfers {
-					if in.position == p.positions[id] && t.group == 0 {
-						r.inputs[index], r.measures = append(r.inputs[index], keyInput{in.source, t.index}), r.measures|1<<in.source
-					}
-				}
-			}
-		}
-	}
+	r := &ranking{p.measures.columnsByName[p.Spec.Top.Column], p.Spec.Top.Descending, int(p.Spec.Top.Limit), nil}
+	r.operands = p.planKeyOperands(r)
 	return r
 }
 
@@ -91,8 +50,8 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 	for _, input := range inputs {
 		storeCount += len(input.Stores.Members)
 	}
-	if storeCount > 2*int(g.plans[0].Spec.Top.GetLimit()) && days.First <= days.Last {
-		t.ranking = g.planRanking()
+	if days.First <= days.Last {
+		t.ranking = g.findRanking(storeCount)
 	}
 	if t.ranking == nil {
 		return t
@@ -108,22 +67,17 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 }
 
 func (s *Scanner) runRankedTask(t *Task) error {
-	f := candidateFinderPool.Get().(*candidateFinder)
-	defer candidateFinderPool.Put(f)
-	f.parts = slices.Grow(f.parts[:0], len(t.parts))[:len(t.parts)]
-	for position := range t.parts {
-		if err := s.readKeys(t, position, &f.parts[position]); err != nil {
-			return err
-		}
+	var part [1]scanPartition
+	f := newCandidateFinder(t.ranking, t.days, func(position int, stores sums.Bitmap) Source {
+		part[0] = scanPartition{t.parts[position].input, layout.ClassStores{Stores: stores}}
+		s.shards.selectParts(part[:], t.days, sums.ByStore)
+		return &s.shards
+	})
+	defer f.release()
+	for index := range t.parts {
+		f.shards = append(f.shards, t.parts[index].input.Stores)
 	}
-	err := s.scanCandidates(t, f)
-	if err == nil && t.ranking.outputColumn != (outputColumn{measure: t.ranking.measure}) {
-		if err := s.evaluateCandidates(t, f); err != nil {
-			return err
-		}
-		err = s.scanCandidates(t, f)
-	}
-	if err != nil {
+	if err := s.scanTopStores(f); err != nil {
 		return err
 	}
 	s.writers[0].table.subtractRecordsFromTotals()
@@ -135,56 +89,127 @@ func (s *Scanner) runRankedTask(t *Task) error {
 	return nil
 }
 
-// scanCandidates reads all sums of the candidates that have not been read.
-func (s *Scanner) scanCandidates(t *Task, f *candidateFinder) (err error) {
-	f.findCandidates(int(s.plans[0].Spec.Top.Limit), func(position, store int32) uint32 {
-		return s.plans[0].Selection.GroupRanks[t.parts[position].input.Stores.FindMember(store).Group]
-	})
-	table := s.writers[0].table
-	table.maxRecordCount = len(table.records)
-	for position := range f.parts {
-		table.maxRecordCount += f.parts[position].candidates.Count()
+// scanTopStores adds a record for each of the candidates among the shards of f.
+func (s *Scanner) scanTopStores(f *candidateFinder) (err error) {
+	for position := 0; position < len(f.shards) && err == nil; position++ {
+		err = s.readKeys(f, position)
 	}
-	for position := 0; position < len(t.parts) && err == nil; position++ {
-		if stores := f.parts[position].candidates; len(stores) > 0 {
-			f.part[0] = scanPartition{t.parts[position].input, layout.ClassStores{Stores: stores}}
-			err = s.scanParts(f.part[:], Target{Axis: sums.ByStore, Days: t.days})
+	switch {
+	case err != nil:
+	case !f.isPlainValue() || f.operands == nil:
+		// The best stores by their earliest keys give a cutoff, which leaves few others to evaluate.
+		f.findCutoff()
+		err = s.evaluateKeys(f, func(*rankedStore) bool { return true })
+		if err == nil {
+			err = s.evaluateKeys(f, func(store *rankedStore) bool { return !store.isEvaluated })
 		}
+	case f.countCandidates() > 4*f.limit:
+		err = s.evaluateKeys(f, func(store *rankedStore) bool { return !store.hasRow })
 	}
-	f.part[0] = scanPartition{}
+	if err != nil {
+		return err
+	}
+	table := s.writers[0].table
+	table.reserveRecords(len(table.records) + min(f.countCandidates(), 4*f.limit))
+	return f.visitCandidates(func(*rankedStore) bool { return true },
+		func(position int, stores sums.Bitmap, _ []rankedStore) error { return s.scanStores(f, position, stores) })
+}
+
+// scanStores adds a record for each of some stores of a shard that has cells.
+func (s *Scanner) scanStores(f *candidateFinder, position int, stores sums.Bitmap) error {
+	s.classes = append(s.classes[:0], layout.StoreClass{})
+	target := Target{Axis: sums.ByStore, Days: f.days, Classes: s.classes, Shard: f.shards[position], Stores: stores}
+	return s.ScanSource(f.selectStores(position, stores), target)
+}
+
+// planKeyRows returns a plan with the same values of c as p, and fewer sums. Each of its rows is one of p.
+func (p *Plan) planKeyRows(c outputColumn) *Plan {
+	keyPlan := *p
+	keyPlan.Spec, keyPlan.recordLayout = proto.CloneOf(p.Spec), recordLayout{}
+	current, previous := c.getSides()
+	keyPlan.Spec.Top, keyPlan.Spec.Sides = nil, 1<<current.getIndex()|1<<previous.getIndex()
+	if current.getIndex() != sideAll { // On that side, any measure decides whether a row is empty.
+		keyPlan.Spec.Measures &= c.measure.inputs | 1<<measures.OwnCellRate
+	}
+	keyPlan.planRecords()
+	return &keyPlan
+}
+
+// evaluateKeys sets the keys of the candidates that isIncluded accepts, and then the cutoff.
+func (s *Scanner) evaluateKeys(f *candidateFinder, isIncluded func(*rankedStore) bool) error {
+	keyPlan := s.plans[0].planKeyRows(f.outputColumn)
+	scanner := NewScanner(s.ctx, GroupPlans([]*Plan{keyPlan})[0], s.memories)
+	defer scanner.Close()
+	w := &scanner.writers[0]
+	releaseTable := func() {
+		w.table.countBytes(-w.table.countedBytes)
+		w.table.Release()
+	}
+	defer releaseTable()
+	err := f.visitCandidates(isIncluded, func(position int, selected sums.Bitmap, stores []rankedStore) error {
+		releaseTable() // One shard's table stays in the cache.
+		w.table, w.buckets = NewTable(keyPlan, s.memories[0]), w.buckets[:0]
+		w.table.reserveRecords(selected.Count())
+		if err := scanner.scanStores(f, position, selected); err != nil {
+			return err
+		}
+		return f.setKeys(w, selected, stores)
+	})
+	for index := range f.stores {
+		store := &f.stores[index]
+		store.hasRow = store.hasRow && (store.isEvaluated || f.isPlainValue())
+	}
+	f.findCutoff()
 	return err
 }
 
-// evaluateCandidates gives each store that has been read the last key that any doubts could give it. They can remove
-// both bounds of a side, which leaves the row's value, and the value of a side only if it has no sales.
-func (s *Scanner) evaluateCandidates(t *Task, f *candidateFinder) error {
-	p, r, table := s.plans[0], t.ranking, s.writers[0].table
-	list := rowList{scratch: getScratch(), table: table}
+// setKeys sets the keys of those of stores that are selected, which w has just read. The table has no doubts. They can
+// remove both bounds of a side, which leaves the row's value in the order, and the value of a side only if it has no
+// sales. They can add a row without sums, and remove none.
+func (f *candidateFinder) setKeys(w *tableWriter, selected sums.Bitmap, stores []rankedStore) error {
+	p, list := w.plan, rowList{scratch: getScratch(), table: w.table}
 	defer list.release()
+	for store := range selected.IterateStores {
+		w.findRecord(store)
+	}
 	if err := list.listRows(); err != nil {
 		return err
 	}
-	hasSales := func(record uint32, s side) bool {
-		return table.getAccumulator(p.sideOffsets[s.getIndex()] + p.positions[measures.Sales])[int(record)*p.groupCount] != 0
+	isListed := list.codes.AllocateZeros(len(w.table.records))
+	for _, r := range list.rows {
+		isListed[r.record] = 1
 	}
-	lastKeys := map[uint32]uint64{}
-	current, previous := r.getSides()
-	for _, b := range slices.Compact([]bound{boundNone, r.bound}) {
-		for index, value := range list.computeOrderValues(outputColumn{r.measure, r.statistic, b, r.comparison}) {
-			if row := &list.rows[index]; hasSales(row.record, current) && hasSales(row.record, previous) {
-				lastKeys[row.groups[axisStore]] = max(lastKeys[row.groups[axisStore]], getSortKey(value, r.isDescending))
-			}
-		}
+	list.rows = list.scratch.rows.Allocate(len(w.table.records))
+	for record, key := range w.table.records {
+		list.rows[record] = row{[...]uint32{key.bucket, key.storeGroup, 0}, uint32(record)}
 	}
-	for position := range f.parts {
-		of := &f.parts[position]
-		for store, key := range of.keys {
-			of.isCertain[store] = of.isCertain[store] && key == nullKey
+	current, previous := f.getSides()
+	if previous.statistic == statisticPreviousTotal { // Another shard can give the total an earlier range.
+		list.total.getPairCounts(f.comparison, sums.PairedHours)[0]++
+	}
+	values := list.computeOrderValues(outputColumn{f.measure, f.statistic, boundNone, f.comparison})
+	bounds := values
+	if f.bound != boundNone {
+		bounds = list.computeOrderValues(f.outputColumn)
+	}
+	getSales := func(s side) []int64 {
+		return w.table.getAccumulator(p.sideOffsets[s.getIndex()] + p.positions[measures.Sales])
+	}
+	currentSales, previousSales, hasNoOtherRows := getSales(current), getSales(previous), p.isAccumulator(f.outputColumn)
+	for index := range stores {
+		store := &stores[index]
+		if !selected.Contains(int(store.index)) {
+			continue
 		}
-		for store := range of.scanned.IterateStores {
-			if key, found := lastKeys[t.parts[position].input.Stores.FindMember(int32(store)).Group]; found {
-				of.keys[store], of.isCertain[store] = key, true
-			}
+		record := w.findRecord(int(store.index))
+		keys := [...]uint64{getSortKey(values[record], f.isDescending), getSortKey(bounds[record], f.isDescending)}
+		store.earliestKey, store.latestKey = slices.Min(keys[:]), slices.Max(keys[:])
+		store.hasRow, store.isEvaluated = isListed[record] != 0, true
+		if currentSales[record*p.groupCount] == 0 || previousSales[record*p.groupCount] == 0 {
+			store.latestKey = nullKey
+		}
+		if hasNoOtherRows && !store.hasRow {
+			store.earliestKey = nullKey
 		}
 	}
 	return nil

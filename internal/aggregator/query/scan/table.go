@@ -39,8 +39,6 @@ type Table struct {
 	values     []int64
 	valueArray *arena.Array[int64]
 	capacity   int
-	// maxRecordCount is 0, or the most records that a ranking can have after it has read its current candidates.
-	maxRecordCount int
 	// totals holds the results of getUnallocated, getUndated, and getStoreBaskets for each side.
 	totals []int64
 
@@ -198,8 +196,6 @@ func (t *Table) reserveRecords(recordCount int) {
 		if top := p.Spec.Top; top != nil { // A ranking reads few stores beside its rows.
 			capacity = min(capacity+1, 2*int(top.Limit))
 		}
-	} else if t.maxRecordCount >= recordCount && t.maxRecordCount*p.recordSize <= maxDoubledValueCount {
-		capacity = t.maxRecordCount
 	} else if len(t.values) > maxDoubledValueCount {
 		capacity = t.capacity + t.capacity/4
 	}

@@ -107,13 +107,11 @@ func (m *Image) IsLoaded() bool {
 	})
 }
 
-// HasCut reports whether the view has the sums of a shard at id.
-func (v *View) HasCut(shard chain.ShardCode, id cut.ID) bool {
-	return int(shard) < len(v.shards) && v.shards[shard].sums != nil && v.shards[shard].version.id == id
-}
-
-// OpenShard returns a shard for which HasCut holds. It fails if the sums do not fit schema.
-func (v *View) OpenShard(shard chain.ShardCode, schema *sums.Schema) (_ Shard, isOpen bool) {
+// OpenShard returns a shard, unless the view lacks its sums at the cut id, or they do not fit schema.
+func (v *View) OpenShard(shard chain.ShardCode, id cut.ID, schema *sums.Schema) (_ Shard, isOpen bool) {
+	if int(shard) >= len(v.shards) || v.shards[shard].sums == nil || v.shards[shard].version.id != id {
+		return Shard{}, false
+	}
 	return v.shards[shard].open(schema)
 }
 
