@@ -1,14 +1,9 @@
 package scan
 
 import (
-	"errors"
-
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/cut"
 )
-
-// ErrDeclined leaves a group to the next Part, and then to the owners.
-var ErrDeclined = errors.New("the reader does not have the group's sums")
 
 // ReaderSums is the pinned view of one reader.Part. The coordinator calls it on the request's goroutine, with an
 // interactive permit, and sends the groups that every Part declines to the owners. Many requests can share one view.
@@ -16,7 +11,7 @@ type ReaderSums interface {
 	// CanScanGroup reports whether ScanGroup gives exactly the owners' sums of all of the group's stores, in about a
 	// millisecond or less. It is false if a plan may fail Plan.CheckRetention.
 	CanScanGroup(g *Group, input *ReaderInput) bool
-	// ScanGroup adds those sums to the tables of s, which are empty. After ErrDeclined the tables are discarded.
+	// ScanGroup adds those sums to the tables of s, which are empty.
 	ScanGroup(s *Scanner, input *ReaderInput) error
 	// AddLeftOutStores is Plan.AddLeftOutStores for every shard of p, which has a comparison. If it returns false, it has
 	// not changed leftOut.
