@@ -15,6 +15,8 @@ type Replica interface {
 	// StartBarrier keeps invariants B1 and B2 for the results of ListStoreStates.
 	StartBarrier(placementNumber uint64, shards []chain.ShardCode, done func(unavailable []chain.StoreCode, err error))
 	IsPeerResponsive(nodeID string) bool
+	// IsPeerStalled notices a silent peer much sooner, and is wrong more often.
+	IsPeerStalled(nodeID string) bool
 }
 
 // ShardState summarizes a replica's part in one shard.
@@ -37,6 +39,8 @@ type Host interface {
 	// Host keeps that snapshot until ReleaseCut, and serves it to any reader without a barrier.
 	PublishCut(c *Cut, done func(isExact bool))
 	ReleaseCut(c *Cut)
+	// PublishStates advances the storage to the heads of states, and keeps no snapshot.
+	PublishStates(shard chain.ShardCode, states []StoreState, done func())
 	// SendFrame computes the Frame between the snapshots of two published cuts, or a full one if base is zero. It leads to
 	// HandleFrame at each of readerIDs, which can include this node, and is as unreliable as SendMessage. The Host drops
 	// a full frame for a reader to which one of that shard is under way.

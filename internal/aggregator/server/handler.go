@@ -15,6 +15,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/changes"
 	"github.com/storesum/storesum/internal/aggregator/fleet"
+	"github.com/storesum/storesum/internal/aggregator/jsonreply"
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/register"
 	"github.com/storesum/storesum/internal/aggregator/replica"
@@ -33,12 +34,10 @@ type Node interface {
 	GetID() string
 	GetCatalog() *chain.Catalog
 	GetSnapshot(chain.ShardCode) *storage.ShardSnapshot
-	GetConflicts() *replica.Conflicts
-	GetRestoredStores() replica.RestoredStores
 	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
 	CheckReadiness() error
 	IsPeerResponsive(nodeID string) bool
-	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)
+	AwaitPublishedStates(_ context.Context, placementNumber uint64, _ []chain.ShardCode) (*replica.BarrierResult, error)
 }
 
 // Executor validates and runs queries. It is a *query.Coordinator, except in tests.
@@ -73,6 +72,7 @@ type handler struct {
 	metrics *queryMetrics
 	// decodedLists is the cache of decodeSharedList.
 	decodedLists memo.Cache[[]string]
+	versionBases jsonreply.VersionBases
 }
 
 type route struct {
@@ -123,6 +123,7 @@ func (h *handler) listRoutes() []route {
 		{basicAuthPattern, permitAnalyst, h.admitQueries(h.answerExport)},
 		{"POST /v1/estimates/stock-outs", permitAnalyst, h.admitQueries(h.answerStockOuts)},
 		{"POST /v1/estimates/hourly-sales", permitAnalyst, h.admitQueries(h.answerHourlyEstimates)},
+		{"POST /v1/explain", permitAnalyst, h.admitQueries(h.answerExplanation)},
 		{"GET /v1/changes", permitAnalyst, h.admitRequests(h.serveChanges)},
 		{"POST /v1/changes", permitAnalyst, h.admitRequests(h.serveChanges)},
 		{"GET /v1/status", permitWholeChainAnalyst, h.serveStatus},
@@ -163,7 +164,8 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 }
 
 func servePreflight(writer http.ResponseWriter, _ *http.Request) {
-	writer.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-None-Match")
+	writer.Header().Set("Access-Control-Allow-Headers",
+		"Authorization, Content-Type, If-None-Match, "+model.KnownVersionsHeader)
 	// The page probes a node with an OPTIONS request of its own, whose preflight also serves its later queries.
 	writer.Header().Set("Access-Control-Allow-Methods", "OPTIONS")
 	writer.Header().Set("Access-Control-Max-Age", "7200")

@@ -12,7 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/crdt"
 )
 
-// cutWorld is the part of a world in which queries and acks use package cut.
+// cutWorld is the part of a world that concerns package cut.
 type cutWorld struct {
 	// frameTime is what a sealer takes to compute a frame.
 	frameTime time.Duration
@@ -21,18 +21,24 @@ type cutWorld struct {
 	offered   []*cut.Cut
 	// aimedFaultRate is the share of applied frames that injectFaultAfterFrame follows with a fault.
 	aimedFaultRate float64
-	// committedAt has the time of each head's first commit, until it is answered. Each such delay is in answerDelays.
+	// committedAt, unless it is nil, has the time of each head's first commit, until it is answered. Each such delay is in
+	// answerDelays.
 	committedAt  map[crdt.StoreHead]time.Duration
 	answered     [storeCount]crdt.Head
 	answerDelays []time.Duration
 }
 
-func newCutWorld() *cutWorld { return &cutWorld{committedAt: map[crdt.StoreHead]time.Duration{}} }
-
-func (c *cutWorld) recordCommits(heads []crdt.StoreHead, now time.Duration) {
-	for _, head := range heads {
-		if _, isKnown := c.committedAt[head]; !isKnown && c.answered[head.Store].Less(head.Head) {
-			c.committedAt[head] = now
+func (p *process) recordCommits() {
+	c := p.world.cuts
+	if c.committedAt == nil {
+		return
+	}
+	for _, shard := range p.node.ListShards() {
+		for _, state := range p.node.ListStoreStates(shard.Code) {
+			head := crdt.StoreHead{Store: state.Store, Head: crdt.GetHead(state.Summary)}
+			if _, isKnown := c.committedAt[head]; !isKnown && c.answered[head.Store].Less(head.Head) {
+				c.committedAt[head] = p.world.now
+			}
 		}
 	}
 }
@@ -93,11 +99,11 @@ func addReaders(catalog *chain.Catalog) *chain.Catalog {
 	return catalog
 }
 
-// newStoppedCutWorld has cuts and a register, and needs world.startProcesses.
+// newStoppedCutWorld has a register, and needs world.startProcesses.
 func newStoppedCutWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world {
 	w := newStoppedWorld(random, catalog, isScripted)
 	w.maxLostCount = (len(catalog.Placement.Shards[0].Replicas) - 1) / 2
-	w.cuts, w.values = newCutWorld(), map[*chain.Catalog]*catalogValue{}
+	w.values = map[*chain.Catalog]*catalogValue{}
 	w.addValue(catalog, nil)
 	return w
 }
@@ -291,7 +297,7 @@ func (w *world) requireRecovery() {
 	}
 }
 
-// runCutSeeds has a low default, since a seed takes several times as long as one without cuts.
+// runCutSeeds has a low default, since its worlds have more nodes.
 func runCutSeeds(t *testing.T, runSeed func(seed uint64) *scheduler, requiredEvents ...string) {
 	count := *seedCount
 	if count == defaultSeedCount {
