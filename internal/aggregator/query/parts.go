@@ -3,6 +3,7 @@ package query
 import (
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/aggregator/reader"
+	"github.com/storesum/storesum/internal/aggregator/reader/image"
 )
 
 // maxPartCount bounds the result of newReaderParts.
@@ -17,8 +18,14 @@ type readerPart struct {
 
 // newReaderParts returns the Parts in the order of a frame's sections, which is also that in which they are offered
 // each group of queries.
-func newReaderParts(options Options) []readerPart {
-	return []readerPart{}
+func (c *Coordinator) newReaderParts() []readerPart {
+	stores := image.New(image.Options{
+		GetTime: c.getTime, ListPresets: listPresetComparisons,
+		OnFailure: func(err error) { c.logger.Debug("owners serve the lists of stores", "error", err) },
+	})
+	return []readerPart{
+		{stores, func(view any) scan.ReaderSums { return scan.ImageSums{View: view.(*image.View)} }},
+	}
 }
 
 // pinParts runs under the node's mutex.

@@ -13,8 +13,9 @@ func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
 	t.Parallel()
 	keys := []string{
 		"sales_cents", "units", "refund_cents", "footfall", "net_cents", "average_basket_cents", "return_rate_bp",
+		"folded_sales_cents", "own_cell_rate_bp", "unit_price_cents",
 	}
-	for _, seed := range []uint64{4, 6, 14} {
+	for seed := range *seedCount { //S
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			g := newGenerator(t, seed)
@@ -24,8 +25,15 @@ func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
 			g.publishHistory()
 			g.rebuildSums(0)
 			g.publishChanges(false)
-			for range 500 {
+			for index := range 500 {
 				query := g.drawQuery()
+				if index == 300 {
+					g.maintainParts()
+					g.waitForImage()
+				}
+				if index >= 300 && g.IntN(2) == 0 {
+					query.Filter.Department, query.Filter.Category = nil, nil
+				}
 				query.GroupBy, query.Filter.HourOfDay = []string{model.DimensionStore}, nil
 				query.OrderBy = pick(g, keys...)
 				if query.CompareDays != 0 && g.IntN(4) > 0 { // An order by a change of returns needs a stated basis.
@@ -33,7 +41,7 @@ func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
 					query.OrderBy += pick(g, "", "_change", "_change_bp", "_change_bp", "_previous", "_current_total",
 						"_total_change", "_total_change_bp")
 				}
-				query.OrderBy = fmt.Sprintf(pick(g, "%s", "-%s", "%s_high", "-%s_low"), query.OrderBy)
+				query.OrderBy = fmt.Sprintf(pick(g, "%s", "-%s", "%s", "-%s", "%s_high", "-%s_low", "-%s_high", "%s_low"), query.OrderBy)
 				whole := g.execute(0, query)
 				query.Offset, query.Limit = pick(g, 0, 0, 2), pick(g, 1, 2, 5)
 				top, rows := g.execute(0, query), formatRows(whole)

@@ -138,7 +138,7 @@ func (c *Coordinator) takeGroupSnapshots(l *revisionState, shards []chain.ShardC
 			snapshot = owned.Sums
 		}
 		if snapshot != nil {
-			snapshots[index] = copyAtTimes(snapshot, c.lastChainTime.Load(), c.lastOverdue.Load())
+			snapshots[index] = snapshot.CopyAtTimes(c.lastChainTime.Load(), c.lastOverdue.Load())
 		}
 	}
 	return snapshots

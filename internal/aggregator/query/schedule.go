@@ -13,7 +13,6 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/aggregator/sums"
-	"github.com/storesum/storesum/internal/cell"
 )
 
 const (
@@ -138,19 +137,9 @@ func (x *execution) applyChainTime(owned []ownedShard) []ownedShard {
 	x.lastOverdue.Store(overdueThrough)
 	owned = slices.Clone(owned)
 	for index := range owned {
-		owned[index].snapshot = copyAtTimes(owned[index].snapshot, chainTime, overdueThrough)
+		owned[index].snapshot = owned[index].snapshot.CopyAtTimes(chainTime, overdueThrough)
 	}
 	return owned
-}
-
-// copyAtTimes applies the times of a querypb.Spec, which may be 0, to snapshot.
-func copyAtTimes(snapshot *sums.Snapshot, chainTime, overdueThrough int64) *sums.Snapshot {
-	// overdueThrough trails the coordinator's clock by up to 75 minutes. The rest allows for the other replicas' clocks.
-	const clockMargin = 2 * cell.SecondsPerHour
-	if chainTime != 0 {
-		snapshot = snapshot.CopyAtTime(chainTime)
-	}
-	return snapshot.CopyWithRetention(overdueThrough + clockMargin)
 }
 
 // findSpanCells sets the late postings that only owners have, in the first job of each scope.

@@ -96,7 +96,7 @@ func (s *shardSums) keepHours(needed map[cell.Day]sums.Bitmap, firstDay cell.Day
 		if t := s.hours[day]; t != nil {
 			stores = stores.Subtract(t.known)
 		}
-		if day >= firstDay && s.hasDay(day) && stores.Count() > 0 {
+		if stores = stores.Subtract(s.unavailable); day >= firstDay && s.hasDay(day) && stores.Count() > 0 {
 			missing = append(missing, dayStores{day, stores})
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/reader"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/encoding"
 )
 
@@ -25,10 +24,7 @@ type dayStores struct {
 
 func encodeHoursRequest(rows []dayStores) (request []byte) {
 	for _, entry := range rows {
-		request = binary.AppendUvarint(binary.AppendUvarint(request, uint64(entry.day)), uint64(len(entry.stores)))
-		for _, word := range entry.stores {
-			request = binary.LittleEndian.AppendUint64(request, word)
-		}
+		request = appendBitmap(binary.AppendUvarint(request, uint64(entry.day)), entry.stores)
 	}
 	return request
 }
@@ -36,11 +32,8 @@ func encodeHoursRequest(rows []dayStores) (request []byte) {
 func decodeHoursRequest(request []byte) (rows []dayStores, _ error) {
 	d := encoding.NewDecoder(request)
 	for d.HasMore() {
-		entry := dayStores{day: cell.Day(d.ReadCount(int(cell.MaxDay)))}
+		entry := dayStores{cell.Day(d.ReadCount(int(cell.MaxDay))), readBitmap(&d)}
 		d.Check(len(rows) == 0 || rows[len(rows)-1].day < entry.day, "the days do not ascend")
-		for range d.ReadCount(min(d.Len()/8, chain.MaxStores/64+1)) {
-			entry.stores = append(entry.stores, d.ReadUint64())
-		}
 		rows = append(rows, entry)
 	}
 	return rows, d.Err()

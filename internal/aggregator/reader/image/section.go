@@ -33,6 +33,8 @@ type shardHeader struct {
 	hasUnknownProducts bool
 	// firstHourlyDay follows the last day on which the hours of a store have expired.
 	firstHourlyDay cell.Day
+	// unavailable has the stores whose changes the image no longer follows.
+	unavailable sums.Bitmap
 }
 
 // section holds the changes of a shard between two cuts, or, without changes, the summaries of one. It is immutable.
@@ -50,6 +52,21 @@ func listAvailableStores(c *reader.OwnedCut) (stores sums.Bitmap) {
 		if !c.Cut.GetStore(code).IsUnavailable {
 			stores.Add(store)
 		}
+	}
+	return stores
+}
+
+func appendBitmap(output []byte, stores sums.Bitmap) []byte {
+	output = binary.AppendUvarint(output, uint64(len(stores)))
+	for _, word := range stores {
+		output = binary.LittleEndian.AppendUint64(output, word)
+	}
+	return output
+}
+
+func readBitmap(d *encoding.Decoder) (stores sums.Bitmap) {
+	for range d.ReadCount(min(d.Len()/8, chain.MaxStores/64+1)) {
+		stores = append(stores, d.ReadUint64())
 	}
 	return stores
 }
@@ -74,6 +91,7 @@ func appendSummaries(output []byte, base, next *reader.OwnedCut) (_ []byte, err 
 	} {
 		output = binary.AppendUvarint(output, field)
 	}
+	output = appendBitmap(output, sums.AppendFirstIndexes(nil, len(codes)).Subtract(listAvailableStores(next)))
 	for store := 0; store < len(codes) && err == nil; store++ {
 		state, summary := next.Cut.GetStore(codes[store]), s.Cells.GetSummary(store)
 		if state.IsUnavailable || base != nil && hasSameSummary(base, store, summary, state.Conflict) {
@@ -105,6 +123,7 @@ func readSummaries(d *encoding.Decoder) *section {
 	s := &section{shardHeader: shardHeader{
 		storeCount: d.ReadCount(chain.MaxStores), productCount: d.ReadCount(1 << 16),
 		hasUnknownProducts: d.ReadCount(1) != 0, firstHourlyDay: cell.Day(d.ReadCount(int(cell.MaxDay) + 1)),
+		unavailable: readBitmap(d),
 	}}
 	for number := d.ReadCount(s.storeCount); number != 0; number = d.ReadCount(s.storeCount) {
 		entry := sums.StoreSummary{StoreIndex: number - 1}

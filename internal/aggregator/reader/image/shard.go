@@ -44,6 +44,8 @@ type shardSums struct {
 	// storeCount and firstHourlyDay are the largest of any shardHeader. Later stores have no cells.
 	storeCount     int
 	firstHourlyDay cell.Day
+	// unavailable is that of the last shardHeader. A view of an earlier cut must not find rows that were loaded since.
+	unavailable sums.Bitmap
 	// productCount is 0 unless the folded sales are right only under a catalog with that many products.
 	productCount int
 	// days has at least the days with cells, and dayRange contains them.
@@ -75,7 +77,7 @@ func (s *shardSums) applyHeader(h *shardHeader) {
 			t.known.Add(s.storeCount)
 		}
 	}
-	s.firstHourlyDay = max(s.firstHourlyDay, h.firstHourlyDay)
+	s.firstHourlyDay, s.unavailable = max(s.firstHourlyDay, h.firstHourlyDay), h.unavailable
 	if s.productCount != 0 && s.productCount != h.productCount {
 		s.productCount = mixedProductCounts
 	} else if h.hasUnknownProducts {
