@@ -54,6 +54,7 @@ func TestStoreImageMatchesReference(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			g := newGenerator(t, seed)
+			g.hasNoSpanCells = true
 			g.publishHistory()
 			g.maintainParts()
 			const roundCount, queryCount = 5, 16
@@ -84,6 +85,7 @@ func TestRankingAndHeatMapNeedNoOwner(t *testing.T) {
 	t.Parallel()
 	g := newGeneratorWithNodes(t, 6, 3)
 	g.now = g.last.Time().Add(20 * time.Hour)
+	g.hasNoSpanCells = true
 	g.publishHistory()
 	g.maintainParts()
 	g.waitForImage()

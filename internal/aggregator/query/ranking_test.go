@@ -22,6 +22,7 @@ func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
 			for _, node := range g.nodes {
 				node.longScanCost = defaultLongScanCost
 			}
+			g.hasNoSpanCells = true
 			g.publishHistory()
 			g.rebuildSums(0)
 			g.publishChanges(false)
