@@ -42,7 +42,7 @@ func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
 					query.OrderBy += pick(g, "", "_change", "_change_bp", "_change_bp", "_previous", "_current_total",
 						"_total_change", "_total_change_bp")
 				}
-				query.OrderBy = fmt.Sprintf(pick(g, "%s", "-%s", "%s", "-%s", "%s_high", "-%s_low", "-%s_high", "%s_low"), query.OrderBy)
+				query.OrderBy = pick(g, "", "-") + query.OrderBy + pick(g, "", "", "_low", "_high")
 				whole := g.execute(0, query)
 				query.Offset, query.Limit = pick(g, 0, 0, 2), pick(g, 1, 2, 5)
 				top, rows := g.execute(0, query), formatRows(whole)

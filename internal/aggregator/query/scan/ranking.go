@@ -16,7 +16,7 @@ import (
 // Two steps bound each store's sort key, and so narrow them:
 //
 //  1. readKeys reads only the operands of every store's key (sort_keys.go). That settles most orders by a plain value.
-//  2. evaluateKeys computes the key of the remaining ones as their rows will, from the sides and measures that it needs.
+//  2. evaluateKeys computes the key of the remaining ones as their rows will, from only the sums that it needs.
 //
 // The sums of all stores together then go to prunedRecord, less those of the candidates.
 
@@ -112,7 +112,9 @@ func (s *Scanner) scanTopStores(f *candidateFinder) (err error) {
 	table := s.writers[0].table
 	table.reserveRecords(len(table.records) + min(f.countCandidates(), 4*f.limit))
 	return f.visitCandidates(func(*rankedStore) bool { return true },
-		func(position int, stores sums.Bitmap, _ []rankedStore) error { return s.scanStores(f, position, stores) })
+		func(position int, stores sums.Bitmap, _ []rankedStore) error {
+			return s.scanStores(f, position, stores)
+		})
 }
 
 // scanStores adds a record for each of some stores of a shard that has cells.

@@ -86,7 +86,10 @@ func newFixture(t testing.TB, seed uint64, storeCount int) *fixture {
 }
 
 func listPresets(today cell.Day) sums.Presets {
-	ranges := []cell.DayRange{{First: today, Last: today}, {First: today - 2, Last: today}, {First: today - 27, Last: today}}
+	var ranges []cell.DayRange
+	for _, dayCount := range [...]cell.Day{1, 3, 28} {
+		ranges = append(ranges, cell.DayRange{First: today + 1 - dayCount, Last: today})
+	}
 	return sums.Presets{7: ranges, 28: ranges}
 }
 
@@ -174,7 +177,7 @@ func (f *fixture) drawValues() cell.Values {
 func (f *fixture) drawChanges(store int, days []cell.Day) map[cell.Key]cell.Values {
 	changes := map[cell.Key]cell.Values{}
 	for _, old := range sortCells(f.cells[store]) {
-		if draw := f.IntN(200); old.Key.View == cell.ViewBreakdownIn || old.Key.View == cell.ViewBreakdownOut {
+		if draw := f.IntN(200); old.View == cell.ViewBreakdownIn || old.View == cell.ViewBreakdownOut {
 			continue
 		} else if draw < 4 {
 			old.Values[cell.RefundCents] += 1 << f.IntN(20)
@@ -266,7 +269,8 @@ func (f *fixture) takeSnapshot(c *cut.Cut) *sums.Snapshot {
 	s := f.shard.Advance(func() (*storage.ShardSnapshot, *sums.Schema) { return f.db.GetSnapshot(0), schema }, false)
 	for store, state := range c.Stores {
 		if days := state.Conflict; days != nil {
-			s = s.CopyWithGap(store, &wire.Gap{First: int32(days.First), Last: int32(days.Last), Reason: wire.Gap_SECOND_GATEWAY})
+			gap := &wire.Gap{First: int32(days.First), Last: int32(days.Last), Reason: wire.Gap_SECOND_GATEWAY}
+			s = s.CopyWithGap(store, gap)
 		}
 	}
 	return s
