@@ -29,7 +29,8 @@ func (g *generator) waitForImage() {
 	}
 	for index := 0; index < len(g.nodes); {
 		count := g.countReaderQueries()
-		if g.execute(index, query); g.countReaderQueries() > count {
+		g.execute(index, query)
+		if g.countReaderQueries() > count {
 			index++
 		} else {
 			time.Sleep(10 * time.Millisecond)
@@ -66,7 +67,8 @@ func TestStoreImageMatchesReference(t *testing.T) {
 					g.checkQuery(g.drawQueryWithoutProducts())
 				}
 				servedCount += g.countReaderQueries() - count
-				if g.publishChanges(round == 1); round == 2 {
+				g.publishChanges(round == 1)
+				if round == 2 {
 					g.changeCatalog(func(c *chain.Catalog) {
 						c.Stores[1].Closures = []cell.DayRange{{First: g.last - 9, Last: g.last - 8}}
 						c.Stores[2].Opened, c.Stores[4].Closed = new(g.first+9), new(g.last-9)

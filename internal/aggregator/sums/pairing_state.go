@@ -284,7 +284,8 @@ func (e *cachedComparison) update(s *Snapshot, days cell.DayRange, offset cell.D
 				old.states.findFirstDifference(&s.states), old.sales.findFirstDifference(s.sales), e.whole.Days.Last+1)
 		}
 	}
-	if e.lastOrigin = s; withPrefix.preparedEnd > max(days.First, days.Last-maxRepeatedDays) {
+	e.lastOrigin = s
+	if withPrefix.preparedEnd > max(days.First, days.Last-maxRepeatedDays) {
 		e.last, _ = withPrefix.buildComparison(days, offset, e.whole, nil)
 		return
 	}

@@ -24,7 +24,8 @@ func (s *Snapshot) VisitStoreChanges(older *Snapshot, visit func(*StoreChange)) 
 	}
 	var change StoreChange
 	for entry := older.log; entry != s.log; {
-		if entry = entry.next.Load(); entry.isIncomplete {
+		entry = entry.next.Load()
+		if entry.isIncomplete {
 			return false
 		}
 		for index := range entry.changes {

@@ -30,7 +30,8 @@ func (m ImageSums) openSource(p *Plan, input *ReaderInput) *imageSource {
 	s := imageSourcePool.Get().(*imageSource)
 	s.plan, s.days = p, cell.DayRange{First: cell.MaxDay, Last: -1}
 	for _, stores := range p.Selection.Shards {
-		if stores = p.layout.RemoveStores(stores, input.Unavailable); len(stores.Members) == 0 {
+		stores = p.layout.RemoveStores(stores, input.Unavailable)
+		if len(stores.Members) == 0 {
 			continue
 		}
 		shard, isOpen := m.OpenShard(stores.Code, input.Cuts[stores.Code], p.layout.Shards[stores.Code].Schema)

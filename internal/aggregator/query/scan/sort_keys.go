@@ -108,7 +108,8 @@ func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 	sales, operands, err := s.readOperands(f, side{})
 	values := s.plans[0].computeKeyValues(f.ranking, f.buffers[2], sales, operands)
 	for store := 0; err == nil; store++ {
-		if store += findKeyWithin(values[store:], f.isDescending, f.first[0].key); store == len(values) {
+		store += findKeyWithin(values[store:], f.isDescending, f.first[0].key)
+		if store == len(values) {
 			break
 		}
 		if shard.All.Contains(store) {

@@ -96,7 +96,8 @@ func (s *shardSums) keepHours(needed map[cell.Day]sums.Bitmap, firstDay cell.Day
 		if t := s.hours[day]; t != nil {
 			stores = stores.Subtract(t.known)
 		}
-		if stores = stores.Subtract(s.unavailable); day >= firstDay && s.hasDay(day) && stores.Count() > 0 {
+		stores = stores.Subtract(s.unavailable)
+		if day >= firstDay && s.hasDay(day) && stores.Count() > 0 {
 			missing = append(missing, dayStores{day, stores})
 		}
 	}

@@ -286,7 +286,8 @@ func (f *fixture) seal(hasSection bool) (encoded []byte) {
 	if len(f.cuts) > 0 && hasSection {
 		var err error
 		base = f.getLastCut().Cut.ID
-		if encoded, err = f.image.AppendChanges(nil, f.getLastCut(), next); err == nil {
+		encoded, err = f.image.AppendChanges(nil, f.getLastCut(), next)
+		if err == nil {
 			staged, _, err = f.image.StageChanges(0, encoded)
 			f.requireSuccess(err)
 		}

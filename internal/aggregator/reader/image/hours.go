@@ -79,7 +79,8 @@ func (r hourRow) readValue(end, width int) int64 {
 func (r hourRow) addSlots(output []int64, stride, measure int, slots block.SlotSet, sign int64) {
 	width, end := int(r[8+measure]), r.locateMeasure(measure)
 	for remaining := r.getSlots(); remaining&slots != 0 && width > 0; remaining &= remaining - 1 {
-		if end += width; remaining&-remaining&slots != 0 {
+		end += width
+		if remaining&-remaining&slots != 0 {
 			output[remaining.GetFirst()*stride] += sign * r.readValue(end, width)
 		}
 	}

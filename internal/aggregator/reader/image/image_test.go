@@ -78,14 +78,16 @@ func TestReadsEqualThoseOfTheReplica(t *testing.T) {
 				if f.IntN(2) == 0 {
 					f.maintain()
 				}
-				if f.duringLoad = nil; f.IntN(10) == 0 {
+				f.duringLoad = nil
+				if f.IntN(10) == 0 {
 					f.maintain()
 					f.requirePresets(10)
 				}
 				pins = append(pins[max(0, len(pins)-6):], f.pin())
 				for range 20 {
 					p := pins[len(pins)-1-f.IntN(2)*f.IntN(len(pins))]
-					if readCount++; f.checkRead(p, f.drawRead(p, f.IntN(2) == 0)) {
+					readCount++
+					if f.checkRead(p, f.drawRead(p, f.IntN(2) == 0)) {
 						servedCount++
 					}
 				}
@@ -113,7 +115,8 @@ func TestStormNeedsNoLoad(t *testing.T) {
 	f.loadHistory()
 	loadCount := f.loadCount
 	f.releaseHours(func() { f.requirePresets(30) })
-	if f.maintain(); f.loadCount != loadCount {
+	f.maintain()
+	if f.loadCount != loadCount {
 		t.Errorf("the storm has taken %d loads", f.loadCount-loadCount)
 	}
 }
@@ -207,12 +210,14 @@ func TestFirstLoadDecidesReadiness(t *testing.T) {
 	f.release(0, f.today)
 	f.seal(false)
 	f.duringLoad = func() error { return errLoadFailed }
-	if f.maintain(); f.image.IsLoaded() {
+	f.maintain()
+	if f.image.IsLoaded() {
 		t.Fatal("the image is loaded after a failed load")
 	}
 	f.duringLoad = nil
 	f.maintain()
-	if f.seal(false); !f.image.IsLoaded() {
+	f.seal(false)
+	if !f.image.IsLoaded() {
 		t.Error("the image is not loaded after a load, and a frame without a section")
 	}
 }

@@ -147,7 +147,8 @@ func (s *loadServer) encodeHours(rows []dayStores) ([]byte, error) {
 				break
 			}
 			s.vector.Reset(Measures, sums.SlotCount*s.columns.Width)
-			if single = single[:0]; s.available.Contains(store) {
+			single = single[:0]
+			if s.available.Contains(store) {
 				single.Add(store)
 			}
 			if err := s.addDay(entry.day, single, sums.BySlot); err != nil {
@@ -176,7 +177,8 @@ func (s *shardSums) addHours(reply []byte, rows []dayStores, v *version) error {
 			loaded[entry.day] = t
 		}
 	}
-	if d.Check(!d.HasMore(), "excess rows of hours"); d.Err() != nil {
+	d.Check(!d.HasMore(), "excess rows of hours")
+	if d.Err() != nil {
 		return d.Err()
 	}
 	s.mutex.Lock()

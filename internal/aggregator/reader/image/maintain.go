@@ -106,7 +106,8 @@ func (t *shardTask) run(ctx context.Context, l *layout.Layout, clock time.Time, 
 	isComplete, err := false, error(nil)
 	if e.sums != nil {
 		shard, isOpen := e.open(schema)
-		if isComplete = isOpen && len(t.keepHours(shard, l, clock)) == 0; !isOpen {
+		isComplete = isOpen && len(t.keepHours(shard, l, clock)) == 0
+		if !isOpen {
 			t.editShard(t.shard, func(current *shardEntry) { t.dropSums(current, current.version.id) })
 		}
 	}
@@ -150,7 +151,8 @@ func (t *shardTask) loadShard(
 	load := func(request []byte) ([]byte, error) {
 		return t.owners.Load(ctx, []chain.ShardCode{t.shard}, []cut.ID{e.version.id}, request)
 	}
-	if e = t.getEntry(); e.sums == nil {
+	e = t.getEntry()
+	if e.sums == nil {
 		reply, err := load(nil)
 		if err == nil {
 			e.sums, err = decodeShard(reply, e.version, schema)
@@ -174,7 +176,8 @@ func (t *shardTask) loadShard(
 	}
 	if missing := t.keepHours(shard, l, clock); len(missing) > 0 {
 		var reply []byte
-		if reply, err = load(encodeHoursRequest(missing)); err == nil {
+		reply, err = load(encodeHoursRequest(missing))
+		if err == nil {
 			err = e.sums.addHours(reply, missing, e.version)
 		}
 	}

@@ -140,7 +140,8 @@ func (s *shardSums) listChangedSales(old *sums.PairingState, changes []change) (
 			position, changed = len(changed), append(changed, sums.DaySales{Day: c.day, Stores: slices.Clone(before)})
 		}
 		stores := &changed[position].Stores
-		if stores.Add(store); !isSet {
+		stores.Add(store)
+		if !isSet {
 			(*stores)[store/64] &^= 1 << (store % 64)
 		}
 	}
