@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/storesum/storesum/client"
@@ -44,24 +45,40 @@ func (p *gatewayProcess) loadCatalog() (catalogfile.Content, error) {
 	if err != nil {
 		return content, err
 	}
-	// Without that file, the outboxes hold back their sales until the aggregators have sent the later revision.
 	mirrored, err := catalogfile.ReadContent(filepath.Join(p.options.dataDirectory, mirroredCatalogName))
-	if err != nil {
+	if err != nil { // gateway.Open refuses a catalog that is older than its directory.
 		return content, nil
 	}
 	return catalogfile.LoadForGateway(p.options.dataDirectory, mirrored)
 }
 
-// mirrorCatalog sends content to the standby. It precedes each write that depends on content.
-func mirrorCatalog(guard *standby.Guard, content catalogfile.Content) error {
-	if guard == nil {
+// catalogMirror sends the gateway's catalog to the standby, which cannot open its copy under an earlier one.
+type catalogMirror struct {
+	// guard is nil without --peer.
+	guard *standby.Guard
+	mutex sync.Mutex
+	// unsaved is nil unless the last write has failed.
+	unsaved *catalogfile.Content
+}
+
+// saveCatalog precedes each write that depends on content. With nil, it repeats a write that has failed.
+func (m *catalogMirror) saveCatalog(content *catalogfile.Content) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.unsaved = cmp.Or(content, m.unsaved)
+	if m.guard == nil || m.unsaved == nil {
 		return nil
 	}
-	encoded, err := content.Encode()
-	if saved, _ := vfs.ReadFile(guard.GetDirectory(), mirroredCatalogName); err != nil || bytes.Equal(saved, encoded) {
+	directory := m.guard.GetDirectory()
+	encoded, err := m.unsaved.Encode()
+	if saved, _ := vfs.ReadFile(directory, mirroredCatalogName); err == nil && !bytes.Equal(saved, encoded) {
+		err = vfs.Replace(directory, mirroredCatalogName, encoded)
+	}
+	if err := cmp.Or(err, directory.Sync()); err != nil {
 		return err
 	}
-	return errors.Join(vfs.Replace(guard.GetDirectory(), mirroredCatalogName, encoded), guard.GetDirectory().Sync())
+	m.unsaved = nil
+	return nil
 }
 
 func (p *gatewayProcess) buildPeerTransport() (*standby.Transport, error) {

@@ -44,9 +44,8 @@ func (p *gatewayProcess) startGateway(
 	if err != nil {
 		return nil, err
 	}
-	if err := mirrorCatalog(guard, content); err != nil { // A gateway must start on a full disk.
-		p.config.Logger.Warn("the standby may get an earlier catalog", "error", err)
-	}
+	catalogs := &catalogMirror{guard: guard}
+	_ = catalogs.saveCatalog(&content) // A gateway must start on a full disk. ReadHealth repeats the write.
 	p.bundle.SetRevokedSerials(content.Catalog.RevokedSerials)
 	config := p.config
 	config.Catalog, config.ManualTime = content.Catalog, manualTime
@@ -58,7 +57,7 @@ func (p *gatewayProcess) startGateway(
 		return nil, fmt.Errorf("open %s: %w", p.options.dataDirectory, err)
 	}
 	p.config.Rebuild = false
-	link := p.buildUplink(node, guard, content)
+	link := p.buildUplink(node, catalogs, content)
 	p.link.Store(link)
 	tuner := p.getTuner()
 	node.OnVersion(func() {
@@ -74,7 +73,8 @@ func (p *gatewayProcess) startGateway(
 		ReadHealth: func() standby.Health {
 			epoch, err := node.GetEpoch()
 			status := link.GetStatus()
-			health := standby.Health{Epoch: epoch, IsFenced: status.IsFenced, IsFailing: err != nil || node.CheckReady() != nil}
+			isFailing := cmp.Or(err, catalogs.saveCatalog(nil), node.CheckReady()) != nil
+			health := standby.Health{Epoch: epoch, IsFenced: status.IsFenced, IsFailing: isFailing}
 			if !status.IsConnected {
 				health.SyncError = cmp.Or(status.LastError, "not connected yet")
 			}
@@ -102,7 +102,7 @@ func (p *gatewayProcess) sendHeartbeat() {
 }
 
 func (p *gatewayProcess) buildUplink(
-	node *gateway.Gateway, guard *standby.Guard, content catalogfile.Content,
+	node *gateway.Gateway, catalogs *catalogMirror, content catalogfile.Content,
 ) *uplink.Client {
 	config := uplink.Config{
 		Source: node, Bundle: p.bundle, Catalog: content.Catalog, Snapshot: content.Snapshot,
@@ -127,7 +127,7 @@ func (p *gatewayProcess) buildUplink(
 			if err := current.SaveGatewaySuccessor(p.options.dataDirectory, next); err != nil {
 				return err
 			}
-			if err := mirrorCatalog(guard, next); err != nil {
+			if err := catalogs.saveCatalog(&next); err != nil {
 				return err
 			}
 			p.bundle.SetRevokedSerials(next.Catalog.RevokedSerials)
@@ -135,8 +135,8 @@ func (p *gatewayProcess) buildUplink(
 			return node.SetCatalog(next.Catalog)
 		},
 	}
-	if guard != nil {
-		config.Pair = guard
+	if catalogs.guard != nil {
+		config.Pair = catalogs.guard
 	}
 	return uplink.New(config)
 }

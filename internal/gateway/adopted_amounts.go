@@ -4,57 +4,10 @@ package gateway
 // log's records against those cells.
 
 import (
-	"slices"
-
-	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/balance"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/link"
 )
-
-// hourlySaleCounts has positive numbers of sales, by day and hour.
-type hourlySaleCounts map[cell.Day]map[cell.Slot]int64
-
-func (h hourlySaleCounts) addSales(day cell.Day, slot cell.Slot, count int64) {
-	if h[day] == nil {
-		h[day] = map[cell.Slot]int64{}
-	}
-	h[day][slot] += count
-}
-
-func (h hourlySaleCounts) removeSale(day cell.Day, slot cell.Slot) {
-	if h[day][slot] > 1 {
-		h[day][slot]--
-		return
-	}
-	delete(h[day], slot)
-	if len(h[day]) == 0 {
-		delete(h, day)
-	}
-}
-
-// requireHourlySales sets recovery.UnmatchedSales to the footfall of the hourly cells that the lanes can replay. An
-// outbox repeats each time exactly, so a withheld or cancelled sale of another hour must not stand for a lost one.
-func (e *engine) requireHourlySales() error {
-	unmatched, firstDay, outdatedDays := hourlySaleCounts{}, e.getReplayStart(), e.listPossiblyOutdatedDays()
-	for _, info := range e.cells.ListDays() {
-		if info.Day < firstDay || !e.hasLanes(info.Day) || outdatedDays.contains(info.Day) {
-			continue
-		}
-		cells, err := e.cells.ReadDay(info.Day)
-		if err != nil {
-			return err
-		}
-		for _, c := range cells {
-			if c.View == cell.ViewPartition && c.Slot != cell.NoSlot && c.Values[cell.Footfall] > 0 {
-				unmatched.addSales(c.Day, c.Slot, c.Values[cell.Footfall])
-			}
-		}
-	}
-	e.state.Recovery.UnmatchedSales = unmatched
-	return nil
-}
 
 // matchAdoptedAmounts counts r toward the adopted sales or refunds. sale is the sale that r is linked to, or nil.
 func (e *engine) matchAdoptedAmounts(r, sale *link.Record) error {
@@ -62,7 +15,6 @@ func (e *engine) matchAdoptedAmounts(r, sale *link.Record) error {
 	switch {
 	case r.Kind == link.KindSale && r.IsDerived():
 	case r.Kind == link.KindSale && current.mayHold(r):
-		current.UnmatchedSales.removeSale(r.Day, r.Slot)
 		current.AddPossibleSale(r.Day, r.Lines)
 	case r.Kind == link.KindSale:
 		current.AddNewSale(r.Day)
@@ -98,8 +50,6 @@ func (e *engine) describeBalanceRecord(r, sale *link.Record) {
 		current.RemovePromptVoid(r.Day, amount, false)
 	case isPromptRefund && r.IsUndo:
 		current.RemovePromptVoid(r.Day, negated, true)
-	case isPromptRefund && amount == sale.SumLines() && linkStore{e}.WasRefunded(r, sale):
-		current.AddRefundedVoid(r.Day, amount)
 	case isPromptRefund && amount == sale.SumLines():
 		current.AddPromptVoid(r.Day, amount, true)
 	case r.Kind == link.KindSale:
@@ -107,15 +57,4 @@ func (e *engine) describeBalanceRecord(r, sale *link.Record) {
 	case r.Kind != link.KindCancellation && !r.IsUndo && !r.IsCopy:
 		current.AddNegativeEffect(r.Day, balance.Amounts{Paid: amount})
 	}
-}
-
-// isVerifiedDayReplayed reports whether the lanes have claimed all of day but their downtimes, and the adopted version
-// had no doubt about those. Its writer then had control totals, which the replay need not repeat.
-func (e *engine) isVerifiedDayReplayed(day cell.Day) bool {
-	lanes := &e.state.Lanes
-	start, end := e.store.Calendar.GetDayBounds(day)
-	return lanes.CoveredDays.contains(day) && day >= lanes.ReplayStart && e.hasLanes(day) &&
-		!slices.ContainsFunc(e.store.Lanes, func(listed chain.Lane) bool {
-			return listed.IsExpected(day) && !lanes.Cursors[listed.ID].IncludeDowntimes().Covers(start, end)
-		})
 }

@@ -65,7 +65,7 @@ func TestLanesDoNotDeleteAckedRefundsThatNoOutboxHas(t *testing.T) {
 	s.tradeInBothLanes(2*oneDay + 9*time.Hour)
 	s.syncAsNewProcess()
 
-	s.takeOverAt(2*oneDay + 12*time.Hour)
+	s.recoverAt(2*oneDay + 12*time.Hour)
 	s.tradeInBothLanes(3*oneDay + 9*time.Hour)
 	s.settle()
 	s.syncAsNewProcess()

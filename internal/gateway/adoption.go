@@ -36,7 +36,6 @@ func (e *engine) adoptCells(a adoption) error {
 	e.adoptCaveats(a.base)
 	e.adoptLongerWindow(a.base)
 	e.adoptLaneCoverage(a)
-	a.suspectDays.removeAll(e.state.Lanes.SettledDays)
 	e.builder.gaps[a.reason].addAll(a.suspectDays)
 	e.builder.recordedThrough, e.needsCheckpoint = a.base.RecordedThrough, true
 	e.state.Recovery = recovery{
@@ -52,7 +51,7 @@ func (e *engine) adoptCells(a adoption) error {
 		return err
 	}
 	e.openLedger(a, sums)
-	if err := cmp.Or(e.findUnreleasedSlots(), e.requireHourlySales()); err != nil {
+	if err := e.findUnreleasedSlots(); err != nil {
 		return err
 	}
 	e.state.Recovery.Reserves = e.findLostReserves(a.base)
@@ -199,10 +198,6 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 	current.MarkReleased(func(day cell.Day) bool {
 		return day < openDay && !inexactDays.contains(day) && !unrecordedDays.contains(day)
 	})
-	current.CurrentDays = e.state.Lanes.Judged.Days.subtract(listFlaggedDays(a.base))
-	current.CurrentDays.removeAll(slices.Concat(adopted.gaps[:]...))
-	current.WholeDays = current.CurrentDays.subtract(inexactDays)
-	current.WholeDays.remove(openDay, cell.MaxDay)
 	inexactDays.addAll(slices.Concat(listFlaggedDays(a.base), adopted.gaps[wire.Gap_MISSING_LANE]))
 	for day := days.First; day <= days.Last; day++ {
 		if !e.isWholeDespiteQuarantine(day) {
@@ -212,9 +207,7 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 			current.FlagDay(day)
 		}
 	}
-	hasRecord := func(day cell.Day) bool {
-		return e.state.Received[day].TransactionCount > 0 && !e.state.Lanes.SettledDays.contains(day)
-	}
+	hasRecord := func(day cell.Day) bool { return e.state.Received[day].TransactionCount > 0 }
 	current.MarkRecorded(hasRecord, func(day cell.Day) bool {
 		_, isDeleted := e.state.Deleted[day]
 		_, isArchived := current.Archived[day]

@@ -52,7 +52,7 @@ func TestReplayOfASaleUnderItsAliasLeavesNoWrongDayExact(t *testing.T) {
 		s.reportUntil(4*oneDay+8*time.Hour, s.a, s.b)
 		s.syncAsNewProcess()
 		expectedCents := s.sumNetByDay()
-		s.takeOverAt(5*oneDay + 8*time.Hour)
+		s.recoverAt(5*oneDay + 8*time.Hour)
 		s.reportUntil(6*oneDay+8*time.Hour, s.a, s.b)
 		if sharesLane {
 			s.requireNetByDay(expectedCents)

@@ -25,10 +25,7 @@ func (e *engine) applyRecord(r *link.Record) error {
 	e.noteOrigin(r)
 	e.noteRevisedDays(r)
 	e.noteWatchedRecord(r)
-	isSettled := e.state.Lanes.SettledDays.contains(r.Day)
-	if !isSettled {
-		e.countLateBuyer(r)
-	}
+	e.countLateBuyer(r)
 	switch {
 	case len(r.Lines) == 0:
 	case e.belongsInBalance(r, sale):
@@ -36,13 +33,12 @@ func (e *engine) applyRecord(r *link.Record) error {
 	default:
 		e.addToFold(r, sale)
 	}
-	e.noteRefundedVoid(r, sale)
 	if r.Kind == link.KindVoid && sale != nil && sale.Day < r.Day {
 		e.state.Recovery.AddVoid(r.Day, sale.Day)
 	}
 	// The void of a return changes the day of that return, whatever its own time.
 	isLate := r.Time < e.builder.releasedThrough || r.Kind == link.KindReturnVoid && r.Day < e.getDay(r.Time)
-	if len(r.Lines) > 0 && isLate && !isSettled {
+	if len(r.Lines) > 0 && isLate {
 		e.lateDays.add(r.Day, r.Day)
 	}
 	e.addToTotals(e.state.Received, r)

@@ -6,32 +6,24 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestCancellationDoesNotStandForAckedRefundsThatNoOutboxHas(t *testing.T) {
-	checkReturnsBesideACancellation(t, 5000, 1, 0, true)
-	checkReturnsBesideACancellation(t, 1200, 1, 0, true)
+	checkReturnsBesideACancellation(t, 5000, 1, 0)
+	checkReturnsBesideACancellation(t, 1200, 1, 0)
 }
 
 func TestEqualCancellationDoesNotStandForAckedRefunds(t *testing.T) {
-	checkReturnsBesideACancellation(t, 1200, 12, 0, true)
+	checkReturnsBesideACancellation(t, 1200, 12, 0)
 }
 
 func TestEqualCancellationBesideNewSalesDoesNotStandForAckedRefunds(t *testing.T) {
-	checkReturnsBesideACancellation(t, 1200, 12, 20, true)
-}
-
-func TestEqualCancellationWithoutVerdictsDoesNotStandForAckedRefunds(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the net sales are 18000 cents and isFlagged\(1\)=false`) {
-		return
-	}
-	checkReturnsBesideACancellation(t, 1200, 12, 20, false)
+	checkReturnsBesideACancellation(t, 1200, 12, 20)
 }
 
 // An earlier release marked no import, so the returns are sent through a lane, which then forgets them. The takeover
 // precedes the close of their day.
-func checkReturnsBesideACancellation(t *testing.T, cents, units, newSaleCount int64, hasVerdicts bool) {
+func checkReturnsBesideACancellation(t *testing.T, cents, units, newSaleCount int64) {
 	t.Helper()
 	s := newSyncedLaneStore(t)
 	const saleTime = oneDay + 11*time.Hour
@@ -48,11 +40,8 @@ func checkReturnsBesideACancellation(t *testing.T, cents, units, newSaleCount in
 	}
 	s.a.lines = slices.Concat(retained, s.a.lines[len(retained)+len(returns):])
 	s.b.lines = append(s.b.lines, newSales("new", int(newSaleCount), saleTime)...)
-	if !hasVerdicts {
-		s.discardDoubts()
-	}
 
-	s.takeOverAt(oneDay + 14*time.Hour)
+	s.recoverAt(oneDay + 14*time.Hour)
 	s.tradeInBothLanes(2*oneDay + 9*time.Hour)
 	s.settle()
 	s.syncAsNewProcess()

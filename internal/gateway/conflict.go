@@ -179,12 +179,8 @@ func (e *engine) rejectMalformed(line *pos.Line, originalID string, arrived *arr
 	case owner == nil:
 		if err == nil && lanes.addMalformedTime(idHash, arrived.confirmation.Time) {
 			e.needsCheckpoint = true
-			if !arrived.isHistory { // A replay can bring a reuse of the id before its first owner.
-				lanes.Verdicts.MalformedLines.addKeys(e.getMalformedLineKey(line.ID, arrived))
-			}
 		}
 	case arrived.hasConfirmation() && arrived.confirmation.Time <= lanes.MalformedTimes[idHash]:
-	case lanes.Verdicts.MalformedLines.contains(e.getMalformedLineKey(line.ID, arrived)):
 	case line.Time.IsZero():
 		rejected.conflictTime = owner.Time + 1
 	case line.Time.Unix() != owner.Time:

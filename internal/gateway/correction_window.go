@@ -17,6 +17,19 @@ type windowState struct {
 	// LongerWindowDays applies until LongerWindowEnd, in Unix seconds.
 	LongerWindowDays int   `json:"longer_window_days,omitempty"`
 	LongerWindowEnd  int64 `json:"longer_window_end,omitempty"`
+	// RaisedAt is when the window was last raised, and DeletedAtRaise was DeletedThrough then. Both are in Unix seconds.
+	RaisedAt       int64 `json:"window_raised_at,omitempty"`
+	DeletedAtRaise int64 `json:"deleted_at_raise,omitempty"`
+}
+
+// getEarliestSaleTime returns the time of the earliest sale that a refund at refundTime revises, in Unix seconds.
+// A raised window does not reach the sales that were already deleted.
+func (e *engine) getEarliestSaleTime(refundTime int64) int64 {
+	earliest := refundTime - int64(e.catalog.CorrectionWindowDays)*cell.SecondsPerDay
+	if e.state.DeletedAtRaise != 0 && refundTime >= e.state.RaisedAt && e.hasLanes(e.getDay(refundTime)) {
+		return max(earliest, e.state.DeletedAtRaise+1)
+	}
+	return earliest
 }
 
 // getLongestWindowDays returns the longest window under which a transaction that can still change was recorded.
@@ -43,6 +56,9 @@ func (e *engine) refreshWindowState() {
 		next.LongerWindowDays, next.LongerWindowEnd = e.getLongestWindowDays(), now.Add(e.getWindow()+24*time.Hour).Unix()
 	} else if now.Unix() > next.LongerWindowEnd && e.state.UnverifiedSince == 0 {
 		next.LongerWindowDays, next.LongerWindowEnd = 0, 0
+	}
+	if next.WindowDays != 0 && next.WindowDays < e.catalog.CorrectionWindowDays {
+		next.RaisedAt, next.DeletedAtRaise = now.Unix(), e.state.DeletedThrough
 	}
 	next.WindowDays = e.catalog.CorrectionWindowDays
 	if next != e.state.windowState {

@@ -212,13 +212,11 @@ func (e *engine) reportDeletedOriginal(line *pos.Line, verdict *Rejection, arriv
 		earliestTime: e.getEarliestSaleTime(maxTime(instant, confirmedAt).Unix()), latestTime: latestTime.Unix(),
 	}
 	if refund.earliestTime > e.state.DeletedThrough {
-		return e.noteDeletedOriginal(line, verdict, arrived)
+		return nil
 	}
 	deletedDays, isRetained, err := e.findChangedDays(refund)
-	if err != nil || isRetained {
+	if err != nil || isRetained || len(deletedDays) == 0 {
 		return err
-	} else if len(deletedDays) == 0 {
-		return e.noteDeletedOriginal(line, verdict, arrived)
 	}
 	e.rejected.addEntry(RejectedEntry{
 		ID: line.OriginalID, Code: CodeTooOld, Day: e.getDay(instant.Unix()), RejectedAt: arrived.now.UTC(),

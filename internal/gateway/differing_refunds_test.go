@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -16,10 +15,14 @@ func newLaneStoreWithEndedDays(t *testing.T) *laneStore {
 	return s
 }
 
-func (s *laneStore) takeOverAndReport() {
-	takeoverTime := s.clock.now.Sub(testStart) + time.Hour
-	s.takeOverAt(takeoverTime)
-	s.reportUntil(takeoverTime+oneDay, s.a, s.b)
+func (s *laneStore) recoverAndReport() { s.replaceAndReport(false) }
+
+func (s *laneStore) takeOverAndReport() { s.replaceAndReport(true) }
+
+func (s *laneStore) replaceAndReport(hasCopy bool) {
+	replacementTime := s.clock.now.Sub(testStart) + time.Hour
+	s.replaceAt(replacementTime, hasCopy)
+	s.reportUntil(replacementTime+oneDay, s.a, s.b)
 	s.syncCentral()
 }
 
@@ -44,7 +47,7 @@ func TestTakeoversKeepTheFlagsOfMissingRefundsUntilTheirTotalsAgree(t *testing.T
 			s.syncCentral()
 		}
 		for range 2 {
-			s.takeOverAndReport()
+			s.recoverAndReport()
 			s.closeWithTotals(0, 4000, 0, 40)
 			if !s.isFlagged(0) {
 				t.Fatalf("isOffline=%t: day 0 is exact, although the totals of day 1 have shown a missing refund", isOffline)
@@ -52,13 +55,13 @@ func TestTakeoversKeepTheFlagsOfMissingRefundsUntilTheirTotalsAgree(t *testing.T
 			s.syncCentral()
 		}
 		s.closeWithTotals(1, 4000, 0, 40)
+		s.closeAfterLoss()
 		s.requireGaps("")
 		s.requireUnverifiedDays("")
 	}
 }
 
-// An outbox does not know which fields have differed, so the successor needs the totals again.
-func TestTotalsVerifyADayBeforeALostMismatchOfSales(t *testing.T) {
+func TestTakeoverFlagsNoDayBeforeAMismatchOfSales(t *testing.T) {
 	for _, isOffline := range []bool{false, true} {
 		s := newLaneStoreWithEndedDays(t)
 		s.closeWithTotals(1, 4100, 0, 41)
@@ -67,10 +70,6 @@ func TestTotalsVerifyADayBeforeALostMismatchOfSales(t *testing.T) {
 			s.syncCentral()
 		}
 		s.takeOverAndReport()
-		s.closeWithTotals(0, 4000, 0, 40)
-		if isOffline {
-			s.closeWithTotals(1, 4100, 0, 41)
-		}
 		if s.isFlagged(0) {
 			t.Errorf("isOffline=%t: day 0 is flagged, although only the sales of day 1 differ", isOffline)
 		}
@@ -85,23 +84,19 @@ func TestTakeoverKeepsTheFlagsOfClearedMissingRefunds(t *testing.T) {
 		s.closeWithTotals(1, 4000, 100, 40)
 		s.clearDay(1)
 		copyClearing(s)
-		s.takeOverAndReport()
+		s.recoverAndReport()
 		if !s.isFlagged(0) {
 			t.Errorf("%s: day 0 is exact, although the totals of day 1 have shown a missing refund", name)
 		}
 	}
 }
 
-// See journal/bugs/takeover-forgets-missing-refunds.md.
 func TestOwnTotalsEndNoAdoptedFlagOfClearedMissingRefunds(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is exact`) {
-		return
-	}
 	s := newLaneStoreWithEndedDays(t)
 	s.closeWithTotals(1, 4000, 100, 40)
 	s.clearDay(1)
 	s.syncCentral()
-	s.takeOverAndReport()
+	s.recoverAndReport()
 	s.closeWithTotals(0, 4000, 0, 40)
 	if !s.isFlagged(0) {
 		t.Error("day 0 is exact, although the totals of day 1 have shown a missing refund")
@@ -160,8 +155,8 @@ func TestTakeoverFlagsTheOldDayThatImportedReturnsRevise(t *testing.T) {
 		for _, sale := range newSales("history", 12, 0) {
 			returns = append(returns, newReturn("return-"+sale.ID, sale.ID, 3*oneDay+15*time.Hour, 100))
 		}
-		s.importHistory(s.sendHeartbeats, returns...)
-		s.takeOverAndReport()
+		s.importHistory(s.syncCentral, returns...)
+		s.recoverAndReport()
 		if !s.isFlagged(1) {
 			t.Errorf("importTime=%s: day 1 is exact without the imported returns", importTime)
 		}

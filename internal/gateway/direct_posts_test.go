@@ -31,14 +31,14 @@ func TestRefusedDirectPostFlagsItsDay(t *testing.T) {
 	for name, followRefusal := range map[string]func(*laneStore){
 		"no event":   func(*laneStore) {},
 		"power loss": func(s *laneStore) { s.restart(s.disk.CopyAfterPowerLoss(nil)) },
-		"takeover":   func(s *laneStore) { s.takeOverAt(directPostTime + 40*time.Minute) },
+		"takeover":   func(s *laneStore) { s.recoverAt(directPostTime + 40*time.Minute) },
 		"takeover after a restart and a version": func(s *laneStore) {
 			s.restart(s.disk.CopyAfterPowerLoss(nil))
 			s.syncAsNewProcess()
 			s.setCorrectionWindow(20)
 			s.syncAsNewProcess()
 			s.sendThrough(s.a)
-			s.takeOverAt(directPostTime + 40*time.Minute)
+			s.recoverAt(directPostTime + 40*time.Minute)
 		},
 		"clearing before the gap": func(s *laneStore) {
 			_, err := s.ClearGaps(getTestDay(1), getTestDay(1))
@@ -98,7 +98,7 @@ func TestTakeoverBeforeTheReleaseKeepsTheDayOfARefusedRefundsSale(t *testing.T) 
 		s := newSyncedLaneStore(t)
 		s.postDirectly(refund)
 		s.sendThrough(s.b, newSale("late", 12*time.Hour, 100))
-		s.takeOverAt(directPostTime + 40*time.Minute)
+		s.recoverAt(directPostTime + 40*time.Minute)
 		s.reportUntil(3*oneDay, s.a, s.b)
 		if !s.isFlagged(0) {
 			t.Errorf("%s: day 0 is exact without the refund; the gaps are %q", name, s.formatGaps())
@@ -160,7 +160,7 @@ func TestRandomDirectPostsFlagEachDayThatTheyChange(t *testing.T) {
 			t.Fatalf("seed %d: Ingest has accepted a direct post", seed)
 		}
 		if seed%4 == 1 { // No commit has marked the days.
-			s.takeOverFromCopyAt(postTime)
+			s.takeOverAt(postTime)
 		}
 		s.sendThrough(s.a) // Its commit saves the marks of a failed post.
 		for step := range time.Duration(3) {
@@ -170,7 +170,7 @@ func TestRandomDirectPostsFlagEachDayThatTheyChange(t *testing.T) {
 				s.restart(s.disk.CopyAfterPowerLoss(nil))
 				s.syncAsNewProcess()
 			case 1:
-				s.takeOverAt(postTime + step*time.Hour + time.Minute)
+				s.recoverAt(postTime + step*time.Hour + time.Minute)
 			}
 			s.reportUntil(postTime+step*time.Hour+50*time.Minute, s.a, s.b)
 			s.syncAsNewProcess()
@@ -201,7 +201,7 @@ func TestTakeoverFromAFailingDiskFlagsAFailedDirectPost(t *testing.T) {
 	s.reportUntil(directPostTime+30*time.Minute, s.a, s.b)
 	failed := newReturn("return", firstLaneSaleID, directPostTime, 100)
 	s.failDirectPost(failed)
-	s.takeOverFromCopyAt(directPostTime + 40*time.Minute)
+	s.takeOverAt(directPostTime + 40*time.Minute)
 	s.reportUntil(3*oneDay, s.a, s.b)
 	s.requireUnverifiedDays("0..1")
 	s.sendThrough(s.a, failed)

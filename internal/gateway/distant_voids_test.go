@@ -11,7 +11,8 @@ func TestTakeoverFlagsTheDayOfAResolvedVoidOfADistantOriginal(t *testing.T) {
 	const voidTime = 18*oneDay + 10*time.Hour
 	s := newLaneStoreWithWindow(t, 4)
 	s.tradeDays(0, 16)
-	s.takeOverAt(16*oneDay + 12*time.Hour)
+	s.recoverAt(16*oneDay + 12*time.Hour)
+	s.closeAfterLoss()
 	s.tradeDays(17, 18)
 	if report := s.sendThrough(s.a, newVoidWithLines("void", "a33h0m0s-0", voidTime, 100)); len(report.Rejected) != 1 {
 		t.Fatalf("the report is %+v, expected one rejection", report)
@@ -21,7 +22,7 @@ func TestTakeoverFlagsTheDayOfAResolvedVoidOfADistantOriginal(t *testing.T) {
 	s.tradeDays(19, 21)
 	s.requireGaps("")
 	s.requireUnverifiedDays("")
-	s.takeOverAt(21*oneDay + 12*time.Hour)
+	s.recoverAt(21*oneDay + 12*time.Hour)
 	s.tradeDays(22, 24)
 	if !s.isFlagged(18) {
 		t.Errorf("day 18 is exact, and the log has refunds of %d cents; expected a flag", s.getRecorded().RefundCents)

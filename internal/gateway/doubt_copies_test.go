@@ -9,22 +9,21 @@ import (
 )
 
 func TestMismatchOfADirectCloseOutlastsAnImmediateOfflineLoss(t *testing.T) {
-	for name, copyGap := range map[string]func(*laneStore){
-		"outboxes": (*laneStore).sendHeartbeats, "aggregators": (*laneStore).syncAsNewProcess,
-	} {
+	for _, closeTime := range []time.Duration{2 * oneDay, 40 * oneDay} {
 		s := newSyncedLaneStore(t)
+		s.reportUntil(closeTime, s.a, s.b)
+		s.syncAsNewProcess()
 		s.sendControlTotals(0, ControlTotals{SalesCents: new(int64(9000))})
 		days, version := []cell.Day{getTestDay(0)}, s.GetSummary().Version
-		s.sendThrough(s.a)
+		s.sendHeartbeats()
 		if err := s.CheckGapsCopied(days, version); !errors.Is(err, ErrGapNotCopied) {
-			t.Errorf("with one copy the error is %v, expected ErrGapNotCopied", err)
+			t.Errorf("closeTime=%s: with one copy the error is %v, expected ErrGapNotCopied", closeTime, err)
 		}
-		copyGap(s)
+		s.syncAsNewProcess()
 		s.requireNoError(s.CheckGapsCopied(days, version))
-		s.a.doubts = ""
-		s.takeOverAt(2*oneDay + 8*time.Hour)
-		if !s.isFlagged(0) {
-			t.Errorf("day 0 is exact despite its mismatch, of which the %s have a copy", name)
+		s.recoverAt(closeTime + time.Hour)
+		if !s.hasGapOnDay(0) {
+			t.Errorf("closeTime=%s: day 0 is no gap despite its mismatch", closeTime)
 		}
 	}
 }

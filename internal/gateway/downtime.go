@@ -103,27 +103,11 @@ func (e *engine) markDifferingRefunds() {
 func (e *engine) markMissingRefunds(days daySet) {
 	for day := range days.subtract(e.state.VerifiedDays).iterateDays {
 		e.addRevisedDays(day, e.listRevisableDays(day))
-		e.addUnexpectedDays(e.state.RevisedDays[day])
 		if len(e.state.RevisedDays[day]) > 0 && !e.state.UnverifiedDays.contains(day) {
 			e.state.UnverifiedDays.add(day, day)
 			e.needsCheckpoint = true
 		}
 	}
-}
-
-// addUnexpectedDays keeps the lanes from proving days, also to a successor. It returns those that have lanes.
-func (e *engine) addUnexpectedDays(days daySet) (laneDays daySet) {
-	for _, dayRange := range days {
-		laneDays.addAll(e.selectLaneDays(dayRange.First, dayRange.Last))
-	}
-	if len(laneDays) == 0 {
-		return nil
-	}
-	if added := laneDays.subtract(slices.Concat(e.listOutsideDays(), e.state.Lanes.UnexpectedDays)); len(added) > 0 {
-		e.state.Lanes.UnexpectedDays.addAll(added)
-		e.needsCheckpoint = true
-	}
-	return laneDays
 }
 
 func (c *trustedClock) canRestartGrow() bool {

@@ -49,9 +49,6 @@ type engine struct {
 	lateDays daySet
 	// loggedWithholding has, during recovery, the days of logWithheldDays that no version has followed.
 	loggedWithholding daySet
-	// lastDoubts are those of the last reply to a lane. unackedOutsideDays is their Unacked as of the last commit.
-	lastDoubts         doubts
-	unackedOutsideDays daySet
 
 	// summary is the last durable version, and is never modified. builder is the next one.
 	summary *wire.Summary
@@ -198,7 +195,7 @@ func (e *engine) getNextVersion() uint64 { return max(e.summary.Version+1, e.min
 // commitChanges makes every change durable. It creates a version if the summary has changed. New transactions and a
 // changed summary share one log write; changed cells need a checkpoint, which saves them atomically with the buffer.
 func (e *engine) commitChanges() (hasWritten bool, err error) {
-	if err := e.refreshLaneDoubts(); err != nil {
+	if err := e.refreshLaneFlags(); err != nil {
 		return false, err
 	}
 	e.markDowntimes()

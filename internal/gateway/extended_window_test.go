@@ -22,7 +22,7 @@ func runExtendedLateWindow(t *testing.T, hasTakeover bool) *laneStore {
 	s.syncAsNewProcess()
 	s.requireCentralFootfall(80)
 	if hasTakeover {
-		s.takeOverAt(closeTime + 10*time.Minute)
+		s.recoverAt(closeTime + 10*time.Minute)
 	}
 	s.reportUntil(closeTime+20*time.Minute, s.a, s.b)
 	s.sendThrough(s.a, newSale("late", 23*time.Hour+50*time.Minute, 777))

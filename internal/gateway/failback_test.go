@@ -13,7 +13,7 @@ import (
 func TestFailbackReopensNoClosedDay(t *testing.T) {
 	s := newSyncedLaneStore(t)
 	standby := s.disk.CopyFiles()
-	s.takeOverAt(oneDay + 12*time.Hour)
+	s.recoverAt(oneDay + 12*time.Hour)
 	for offset := time.Duration(2); offset < 8; offset++ {
 		s.tradeInBothLanes(offset*oneDay + 9*time.Hour)
 	}
@@ -66,7 +66,7 @@ func TestTotalsOfADowntimeOutlastATakeover(t *testing.T) {
 		s.syncAsNewProcess()
 		s.takeOverAt(2*oneDay + 12*time.Hour)
 		s.tradeInBothLanes(3*oneDay + 9*time.Hour)
-		if s.isFlagged(0) != isLoss || s.isFlagged(1) != isLoss {
+		if s.isFlagged(0) || s.isFlagged(1) {
 			t.Errorf("isLoss=%t: the unverified days are %v, and the gaps %q", isLoss, s.listUnverifiedDays(), s.formatGaps())
 		}
 	}

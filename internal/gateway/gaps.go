@@ -119,6 +119,9 @@ func (e *engine) refreshRecordingSince() {
 	}
 	start, earliest := getHourStart(e.clock.getStartTime().Unix()), e.state.EarliestTime
 	if earliest == 0 && start != e.state.EmptyStart {
+		if e.state.EmptyStart == 0 && e.state.AdoptedVersion == 0 {
+			e.state.Lanes.Losses.DirectoryStart = e.clock.getStartTime().Unix()
+		}
 		e.state.EmptyStart, e.needsCheckpoint = start, true
 	} else if earliest != 0 && (e.builder.recordingSince == 0 || earliest < e.builder.recordingSince) {
 		// The gateway would have recorded any earlier sale of the first day from its own start on.
@@ -315,7 +318,6 @@ func (e *engine) clearGaps(days cell.DayRange) (cleared daySet) {
 	gaps[wire.Gap_CLEARED_SILENCE].removeAll(gaps[wire.Gap_CLEARED])
 	e.state.ExplainedDays.addAll(cleared)
 	e.state.LostMismatchDays.removeAll(cleared)
-	e.markClearedRevisions(cleared)
 	e.state.Lanes.Edits.MissingDays.removeAll(cleared)
 	e.limitClearing(cleared, e.builder.releasedThrough)
 	e.recordClearing(days)

@@ -39,7 +39,7 @@ type Config struct {
 	Rebuild bool
 	// PreviousShopperKey is the bundle's key, if it has one. Only the upgrade of a version 1 directory uses it.
 	PreviousShopperKey []byte
-	// VerdictSecret keys the hashes that the outboxes keep. The store's gateways share it, and no till has it.
+	// VerdictSecret keys the hashes of resolved lines. The store's gateways share it.
 	VerdictSecret []byte
 	Logger        *slog.Logger
 }
@@ -342,6 +342,9 @@ func (g *Gateway) SetCatalog(catalog *chain.Catalog) error {
 	_, err := g.updateState(func(e *engine) error {
 		g.setCatalog(catalog)
 		e.buffer.SetCatalog(catalog, g.store.Code)
+		if e.state.WindowDays < catalog.CorrectionWindowDays { // The next refund already has the longer window.
+			e.refreshWindowState()
+		}
 		return errors.Join(e.listOutdatedCalendarDays(), e.refreshCaveats())
 	})
 	return err

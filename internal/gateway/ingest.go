@@ -137,7 +137,6 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		case isRejected:
 			rejected.Line, rejected.ID = line.Number, line.ID+member.idSuffixes[line.Number]
 			rejected.hasDerivedID = hasDerivedID
-			e.noteUnstableVerdict(member, line.Time, rejected, arrived)
 			if rejected.lacksOriginal {
 				linkedIDs = append(linkedIDs, line.OriginalID)
 			}
@@ -165,11 +164,12 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			return nil, err
 		case saved != &scratch:
 			member.countDuplicate(&report, line)
-			e.noteAliasVerdict(member, line, saved)
 		default:
 			report.Accepted++
-			e.noteUnstableVerdict(member, line.Time, nil, arrived)
-			e.noteChangedVerdict(member, saved, arrived)
+			if member.lane != nil {
+				e.noteChangedVerdict(member, saved, arrived)
+				e.noteEarlierLine(cmp.Or(arrived.confirmation.Time, saved.Time))
+			}
 			e.discardOutdatedEvidence(member, saved.Day)
 			e.reportEvictedVoid(saved, reading.now)
 			if err := e.reportDeletedOriginal(line, nil, arrived); err != nil {

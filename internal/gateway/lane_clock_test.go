@@ -92,7 +92,7 @@ func TestFailbackFromASlowStandbyPostsNothingLate(t *testing.T) {
 	}
 	s.syncAsNewProcess()
 	s.config.Clock, s.clock.now = nil, testStart.Add(clock.elapsed)
-	s.takeOverAt(oneDay + 16*time.Hour)
+	s.recoverAt(oneDay + 16*time.Hour)
 	s.tradeInBothLanes(oneDay + 17*time.Hour)
 	s.tradeInBothLanes(2*oneDay + 10*time.Hour)
 	s.reportUntil(3*oneDay+7*time.Hour, s.a, s.b)

@@ -13,9 +13,6 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// laneLossReasons are the lossReasons whose gaps the lanes end.
-var laneLossReasons = []wire.Gap_Reason{wire.Gap_GATEWAY_REPLACED, wire.Gap_DAMAGED_LOG, wire.Gap_SECOND_GATEWAY}
-
 // laneState is the part of a checkpoint that describes the lanes.
 type laneState struct {
 	laneCursors
@@ -26,35 +23,32 @@ type laneState struct {
 	// DiscardedClaims has, by lane, the end of the claims that losses since the last adoption have discarded, in Unix
 	// seconds.
 	DiscardedClaims map[string]int64 `json:"discarded_claims,omitempty"`
-	// SettledDays were covered, exact and too old to change in the adopted version. Their replay is no new information.
-	SettledDays daySet     `json:"settled_days,omitempty"`
-	Edits       laneEdits  `json:"edits,omitzero"`
-	Judged      judgedTime `json:"judged,omitzero"`
-	Losses      laneLosses `json:"losses,omitzero"`
+	Edits           laneEdits        `json:"edits,omitzero"`
+	Losses          laneLosses       `json:"losses,omitzero"`
 	// MalformedTimes has, by the hash of an id, the latest confirmation of a malformed line that preceded the id's owner,
 	// in Unix seconds.
 	MalformedTimes map[uint64]int64 `json:"malformed_times,omitempty"`
-	Verdicts       sharedVerdicts   `json:"verdicts,omitzero"`
+	Verdicts       struct {
+		// ResolvedLines were rejected, and resolved by an operator. See checkResolvedLine.
+		ResolvedLines verdictSet `json:"resolved_lines,omitempty"`
+	} `json:"verdicts,omitzero"`
 	// UnmarkedThrough is read only by the migration to version 10. It is the last day of which a gateway of 0.5.0 may
 	// have judged a line.
 	UnmarkedThrough cell.Day `json:"unmarked_through,omitzero"`
-	// WindowDays is the correction window as of the last noteWindowEdit, or 0.
-	WindowDays int `json:"window_days,omitempty"`
-	// UnexpectedDays have a line of a lane that is not expected on them, or may lack a direct post that failed. The next
-	// release marks them.
+	// UnexpectedDays have a rejection that a lane may not repeat, or may lack a direct post that failed. The next release
+	// marks them.
 	UnexpectedDays daySet `json:"unexpected_days,omitempty"`
+	// ChangedDays have saved a line that may have been rejected before. The next commit makes them unverified.
+	ChangedDays daySet `json:"changed_days,omitempty"`
 	// ClearedThrough has, for each day that was cleared before its end, the time that was released by then, in Unix
 	// seconds. The lanes must report the rest of that day.
 	ClearedThrough map[cell.Day]int64 `json:"cleared_through,omitempty"`
 	// AnnouncedDays precede the correction window, and are unverified because history is about to change them.
 	AnnouncedDays daySet `json:"announced_days,omitempty"`
-	// MarkVersion is the first version with every mark of a source outside the lanes, and with all AnnouncedDays.
+	// MarkVersion is the first version with all AnnouncedDays.
 	MarkVersion uint64 `json:"mark_version,omitempty"`
-	// Inherited has the doubts that the outboxes have from other gateways, until this one has claimed an epoch.
-	Inherited []doubts `json:"inherited,omitempty"`
-	// AdoptedEpoch and AdoptedVersion name the last central version that this disk has adopted.
-	AdoptedEpoch   uint64 `json:"adopted_epoch,omitempty"`
-	AdoptedVersion uint64 `json:"adopted_version,omitempty"`
+	// Inherited is read only by the migration to version 11.
+	Inherited []outboxDoubts `json:"inherited,omitempty"`
 }
 
 // hasClaim reports whether some lane has delivered all that it has since the last loss.
@@ -95,21 +89,6 @@ func (e *engine) isCoveredBetween(day cell.Day, since, limit int64) bool {
 	})
 }
 
-// hasLaneEvidence reports whether the log has each transaction of day that another disk can have had. What a lane
-// confirms after the loss reaches this disk as on any day, so the day need not have ended.
-func (e *engine) hasLaneEvidence(day cell.Day) bool {
-	// A day that precedes the recording even after a whole replay is in no outbox and no cell, and is a gap as such.
-	if firstDay := e.getDay(e.builder.recordingSince); day < firstDay && day < e.getDay(e.state.EarliestTime) {
-		return e.hasLanes(day) && e.hasLaneEvidence(firstDay)
-	}
-	_, isDeleted := e.state.Deleted[day]
-	isReplayed := e.isCoveredUntil(day, e.state.Lanes.LossTime) || e.isVerifiedDayReplayed(day)
-	if isDeleted || !isReplayed || e.hasOutsideSource(day) {
-		return false
-	}
-	return !e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(day) || !e.rejected.listEntryDays().contains(day)
-}
-
 // refreshLaneCoverage is the part of refreshCoverage that follows from the cursors.
 func (e *engine) refreshLaneCoverage() {
 	gaps, through := &e.builder.gaps, e.builder.releasedThrough
@@ -125,6 +104,8 @@ func (e *engine) refreshLaneCoverage() {
 	maps.DeleteFunc(e.state.Lanes.MalformedTimes, func(_ uint64, unixTime int64) bool {
 		return e.getDay(unixTime) < e.getReplayStart()
 	})
+	resolved := &e.state.Lanes.Verdicts.ResolvedLines
+	*resolved = slices.DeleteFunc(*resolved, func(key verdictKey) bool { return key.Day < e.getReplayStart() })
 	maps.DeleteFunc(e.state.Lanes.ClearedThrough, func(day cell.Day, since int64) bool {
 		return day < e.getDay(through) && (e.state.Lanes.CoveredDays.contains(day) || e.isCoveredBetween(day, since, through))
 	})
@@ -140,13 +121,6 @@ func (e *engine) refreshLaneCoverage() {
 			e.needsCheckpoint = true
 		case !isCovered && e.needsLaneEvidence(day):
 			gaps[wire.Gap_MISSING_LANE].add(day, day)
-		}
-	}
-	for _, reason := range laneLossReasons {
-		for day := range slices.Clone(gaps[reason]).iterateDays {
-			if e.state.Recovery.IsProven(day) && e.hasLaneEvidence(day) {
-				gaps[reason].remove(day, day)
-			}
 		}
 	}
 }
@@ -223,25 +197,20 @@ func (e *engine) discardLaneClaims() {
 	}
 }
 
-// adoptLaneCoverage takes over what the writer of the adopted version knew from its lanes. The outboxes start again if
+// adoptLaneCoverage takes over which days the writer of the adopted version had from every lane. That proves nothing
+// about this disk's log, so like any adopted day they need control totals once they change. The outboxes start again if
 // this disk lacks any line that they have delivered to it.
 func (e *engine) adoptLaneCoverage(a adoption) {
 	lanes, adopted := &e.state.Lanes, newSummaryBuilder(a.base)
 	e.discardLaneClaims()
 	lanes.DiscardedClaims = nil // The adopted cells can have later lines.
-	e.adoptVerdicts(&adopted)
 	e.limitClearing(adopted.gaps[wire.Gap_CLEARED], adopted.releasedThrough)
 	for day := range adopted.gaps[wire.Gap_CLEARED].intersect(adopted.gaps[wire.Gap_MISSING_LANE]).iterateDays {
 		e.setClearedThrough(day, 0) // A lane has gone missing since the clearing, whose time is not known.
 	}
 	if a.base.Epoch != 0 {
-		lanes.AdoptedEpoch, lanes.AdoptedVersion = a.base.Epoch, a.base.Version
-		lanes.Losses.Unreported = nil // The cursors of this disk may be older than those of that writer.
-		// That writer has noted the edits up to its revision, and this disk's window may be older.
-		if a.base.ChainRevision >= e.catalog.Revision {
-			lanes.WindowDays = e.catalog.CorrectionWindowDays
-		}
-		lanes.Inherited = slices.DeleteFunc(lanes.Inherited, lanes.hasAdopted)
+		// The cursors of this disk may be older than those of that writer.
+		lanes.Losses.Unreported, lanes.Losses.DirectoryStart = nil, 0
 	}
 	lanes.MarkVersion, lanes.CoveredDays = e.getNextVersion(), nil
 	if a.base.RecordingSince != 0 {
@@ -252,22 +221,27 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 		lanes.CoveredDays.removeAll(slices.Concat(adopted.gaps[wire.Gap_NO_TRANSACTIONS], adopted.silentClosures))
 	}
 	e.adoptLaneEdits(a.base, adopted.gaps[wire.Gap_MISSING_LANE])
-	lanes.SettledDays = slices.Clone(lanes.CoveredDays)
-	lanes.SettledDays.remove(adopted.revisableSince, cell.MaxDay)
-	for reason := range gapReasonCount {
-		if !reason.IsSilence() { // Behind a relay, a silent day has all that the lanes have.
-			lanes.SettledDays.removeAll(adopted.gaps[reason])
-		}
-	}
-	lanes.SettledDays.removeAll(slices.Concat(listFlaggedDays(a.base), adopted.listUnreleasedDays(), e.state.DroppedDays))
 	// A replay lists the lanes' rejected transactions again. It cannot show that the evicted entries were only those.
 	evictedDays := e.selectLaneDays(e.getReplayStart(), e.getDay(lanes.LossTime)).intersect(e.rejected.EvictedDays)
-	for _, reason := range laneLossReasons { // This disk's own doubts about those days are outdated.
-		e.builder.gaps[reason].removeAll(lanes.SettledDays)
-	}
 	if a.reason != wire.Gap_GATEWAY_REPLACED || len(e.state.Deleted)+len(evictedDays) > 0 {
-		lanes.laneCursors = laneCursors{Exchanges: lanes.Exchanges}
+		lanes.laneCursors = laneCursors{}
 	}
+}
+
+// refreshLaneFlags precedes each commit.
+func (e *engine) refreshLaneFlags() error {
+	hasEdits, changedDays := e.applyLaneEdits(), e.state.Lanes.ChangedDays
+	if len(changedDays) > 0 {
+		e.markOutsideLanes(changedDays)
+		e.state.UnverifiedDays.addAll(changedDays)
+		e.state.VerifiedDays.removeAll(changedDays)
+		e.discardControlTotals(changedDays)
+		e.state.Lanes.ChangedDays, e.needsCheckpoint = nil, true
+	}
+	if err := e.flagLaneLosses(); err != nil || !hasEdits && len(changedDays) == 0 {
+		return err
+	}
+	return e.refreshCaveats()
 }
 
 // selectLaneDays returns the days from first to last that have lanes.

@@ -1,14 +1,10 @@
 package gateway
 
 import (
-	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/lane"
-	"github.com/storesum/storesum/internal/refusal"
 )
 
 func (s *laneStore) reportRejection(dayOffset int) {
@@ -29,25 +25,28 @@ func (s *testStore) sendControlTotals(dayOffset int, totals ControlTotals) {
 	s.requireNoError(err)
 }
 
-func TestTakeoverKeepsTheGapsThatNoReplayBrings(t *testing.T) {
+func TestSuccessorKeepsTheGapsThatNoReplayBrings(t *testing.T) {
 	for reason, addGap := range map[string]func(*laneStore){
 		"rejected_transactions":  func(s *laneStore) { s.reportRejection(0) },
 		"control_total_mismatch": func(s *laneStore) { s.sendControlTotals(0, ControlTotals{SalesCents: new(int64(9000))}) },
 	} {
-		for holder, copyGap := range map[string]func(*laneStore){
-			"aggregator": (*laneStore).syncAsNewProcess, "outbox": (*laneStore).sendHeartbeats,
+		for holder, replaceGateway := range map[string]func(*laneStore){
+			"aggregator": func(s *laneStore) { s.syncAsNewProcess(); s.replaceDisk(nil) }, "standby": (*laneStore).takeOver,
 		} {
-			t.Run(reason+" at an "+holder, func(t *testing.T) {
+			t.Run(reason+" at the "+holder, func(t *testing.T) {
 				s := newSyncedLaneStore(t)
 				addGap(s)
-				copyGap(s)
-				s.replaceDisk(nil)
+				replaceGateway(s)
 				s.sendHeartbeats()
 				s.restart(s.disk.CopyAfterPowerLoss(nil))
 				s.syncAsNewProcess()
 				s.reportUntil(2*oneDay+7*time.Hour, s.a, s.b)
+				s.closeWithRecordedCounts(1, 1)
 				s.sendControlTotals(0, ControlTotals{RefundCents: new(int64(0))})
-				s.requireGaps(reason + " 0..0")
+				if gaps := s.formatGaps(); !strings.Contains(gaps, reason+" 0..0") {
+					t.Errorf("gaps are %q, expected %s on day 0", gaps, reason)
+				}
+				s.closeWithTotals(0, 4000, 0, 40)
 				s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 0, 0)
 				s.requireHealed()
 			})
@@ -72,38 +71,6 @@ func TestOutdatedDoubtsOfAnOutboxMakeNoGap(t *testing.T) {
 			s.requireHealed()
 		})
 	}
-}
-
-func TestUnreadableDoubtsAreRefused(t *testing.T) {
-	header := lane.Header{Version: lane.Version, Lane: "a", Outbox: "a1", IsRestart: true, Doubts: "AQ"}
-	_, err := newLaneStore(t).IngestLane(header, nil)
-	if refusal.GetCode(err) != refusal.Invalid {
-		t.Errorf("IngestLane returned %v, expected an invalid request", err)
-	}
-}
-
-func TestManyDoubtsFitAnOutboxAndLoseNoDay(t *testing.T) {
-	var days daySet
-	for day := cell.Day(200); day < cell.MaxDay-200; day += 400 {
-		days.add(day, day+150)
-	}
-	encoded := encodeDoubts(doubts{1 << 63, 1 << 63, days, days, days, days, days})
-	decoded, err := decodeDoubts(encoded)
-	if err != nil || len(encoded) > 2048 || len(days.subtract(decoded.Rejected)) > 0 {
-		t.Errorf("%d bytes decode to %v, %v; expected at most 2048 with every day", len(encoded), decoded, err)
-	}
-}
-
-func FuzzDecodeDoubts(f *testing.F) {
-	f.Add(encodeDoubts(doubts{Epoch: 3, Version: 9, Rejected: daySet{{First: 5, Last: 7}, {First: 90, Last: 90}}}))
-	f.Fuzz(func(t *testing.T, text string) {
-		decoded, err := decodeDoubts(text)
-		if encoded := encodeDoubts(decoded); err == nil && encoded != "" {
-			if again, err := decodeDoubts(encoded); err != nil || !reflect.DeepEqual(again, decoded) {
-				t.Errorf("%+v encodes as %+v, %v", decoded, again, err)
-			}
-		}
-	})
 }
 
 func TestTakeoverKeepsAnOfflineClearing(t *testing.T) {

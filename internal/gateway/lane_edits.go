@@ -84,8 +84,8 @@ func (e *engine) removeLaneFromDay(id string, day cell.Day, start, end time.Time
 	}
 }
 
-// adoptLaneEdits applies the edits that the writer of base has not, and keeps those of missingDays whose lane may no
-// longer be listed. That writer has judged the other edits with its own cursors, which are the later ones.
+// adoptLaneEdits applies the edits that the writer of base has not, and keeps missingDays, whose lane may no longer be
+// listed. That writer has judged the other edits with its own cursors, which are the later ones.
 func (e *engine) adoptLaneEdits(base *wire.Summary, missingDays daySet) {
 	edits, mayHaveSales := &e.state.Lanes.Edits, func(cell.Day) bool { return true }
 	isOwnEditRecorded := false
@@ -104,9 +104,6 @@ func (e *engine) adoptLaneEdits(base *wire.Summary, missingDays daySet) {
 	}
 	if e.mayHaveHadOtherLanes(base, earliest) { // No outbox can report a lane without an id.
 		e.applyLaneEdit(append(slices.Clone(earliest), chain.Lane{}), earliest, base.RecordingSince, mayHaveSales)
-	}
-	if base.ChainRevision == e.catalog.Revision {
-		missingDays = missingDays.intersect(e.listOutsideDays())
 	}
 	edits.MissingDays.addAll(missingDays)
 }

@@ -18,7 +18,6 @@ type testOutbox struct {
 	laneID, id string
 	lines      []simulate.Transaction
 	since      time.Duration
-	doubts     string
 	losses     []lane.Span
 	// confirmations is aligned with lines in the outbox of a relay, and otherwise empty.
 	confirmations []lane.Confirmation
@@ -62,7 +61,7 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 	if report.Lane.Outbox == o.id {
 		header.First, header.IsRestart = report.Lane.NextSequence, false
 	}
-	header.Version, header.Doubts, header.Losses, header.Except = lane.Version, o.doubts, o.losses, o.downtimes
+	header.Version, header.Losses, header.Except = lane.Version, o.losses, o.downtimes
 	if len(o.confirmations) > 0 {
 		header.Confirmations, header.CopyCount = o.confirmations[header.First:], 2
 	}
@@ -74,10 +73,6 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 	report, err = s.IngestLane(header, lines)
 	if err != nil || report.IsOutOfSequence {
 		s.t.Fatalf("IngestLane(%+v) = %+v, %v", header, report, err)
-	}
-	o.doubts = report.Doubts
-	if o.doubts != header.Doubts {
-		s.deliverThrough(o, through)
 	}
 	return report
 }
@@ -115,10 +110,22 @@ func (s *laneStore) syncAsNewProcess() {
 	s.runProtocol(uplink.NewProtocol(0, s.Gateway, s.epoch))
 }
 
-// requireHealed requires that the outboxes alone make every day exact.
+// closeAfterLoss ends the current day, and closes each day that a loss has left unproven with the tills' count.
+func (s *laneStore) closeAfterLoss() {
+	s.t.Helper()
+	today := int(s.clock.now.Sub(testStart) / oneDay)
+	s.reportUntil(time.Duration(today+1)*oneDay+time.Hour, s.a, s.b)
+	for offset := -1; offset <= today; offset++ {
+		if !s.engine.state.Recovery.IsProven(getTestDay(offset)) {
+			s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), offset, offset)
+		}
+	}
+}
+
+// requireHealed requires that the outboxes make every day exact, after a loss together with control totals.
 func (s *laneStore) requireHealed() {
 	s.t.Helper()
-	s.reportUntil(s.clock.now.Sub(testStart).Truncate(oneDay)+oneDay+time.Hour, s.a, s.b)
+	s.closeAfterLoss()
 	s.settle()
 	s.syncAsNewProcess()
 	if expected := sumTransactions(slices.Concat(s.a.lines, s.b.lines)); s.sumCentral(cell.ViewPartition) != expected {

@@ -37,8 +37,8 @@ type laneBatch struct {
 	isOutOfSequence bool
 	// claimTime ends the batch's correction window. Since then, another gateway may have accepted its lines.
 	claimTime time.Time
-	// doubts follow from the batch's lines. See noteUnstableVerdict.
-	doubts doubts
+	// These become part of the laneState's fields of the same names.
+	unexpectedDays, changedDays daySet
 }
 
 // IngestLane is Ingest for a batch of an outbox.
@@ -52,9 +52,6 @@ func (g *Gateway) IngestLane(header lane.Header, lines []pos.Line) (LaneReport, 
 	}
 	if count := len(header.Confirmations); count != 0 && count != len(lines) {
 		return LaneReport{}, refusal.New(refusal.Invalid, "confirmed describes %d lines; the batch has %d", count, len(lines))
-	}
-	if err := g.inheritDoubts(header); err != nil {
-		return LaneReport{}, err
 	}
 	own := &batch{lines: lines, lane: &laneBatch{header: header}}
 	err := g.saveBatch(own)
@@ -77,7 +74,6 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 	header, lanes := member.lane.header, &e.state.Lanes
 	cursor := lanes.Cursors[header.Lane]
 	member.report = IngestReport{Rejected: []Rejection{}}
-	var ownDoubts string
 	if cursor.Accepts(header) {
 		if lanes.ReplayStart == 0 {
 			lanes.ReplayStart = e.getReplayStart()
@@ -96,21 +92,17 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		}
 		e.uncoverSignOff(lanes.Cursors[header.Lane], cursor, reading.getLatest())
 		changed := laneCursors{Cursors: map[string]lane.Cursor{header.Lane: cursor}, ReplayStart: lanes.ReplayStart}
-		unexpectedDays := e.findUnexpectedDays(member, reading)
-		lanes.UnexpectedDays.addAll(unexpectedDays)
-		lanes.addInherited(member.lane.doubts)
-		ownDoubts = e.appendOwnVerdicts(e.encodeOwnDoubts())
-		if exchange := (doubtExchange{header.Doubts, ownDoubts}); exchange != lanes.Exchanges[header.Lane] {
-			changed.Exchanges = map[string]doubtExchange{header.Lane: exchange}
+		record := laneRecord{
+			laneCursors: changed, WatchedDays: watchedDays, Doubts: outboxDoubts{Unacked: member.lane.changedDays},
+			UnexpectedDays: member.lane.unexpectedDays.subtract(e.listOutsideDays()),
 		}
-		encoded, _ := json.Marshal(laneRecord{changed, member.lane.doubts, unexpectedDays, watchedDays}) // No value can fail.
+		encoded, _ := json.Marshal(record) // No value can fail.
 		e.log.Append(append([]byte{byte(link.KindLaneCursor)}, encoded...))
-		lanes.mergeCursors(changed)
+		e.state.applyLaneChanges(record)
 	} else {
 		member.lane.isOutOfSequence = !header.IsHandshake()
 	}
 	member.lane.reply = e.buildLaneReply(cursor, header, reading)
-	member.lane.reply.Doubts = ownDoubts
 	return linkedIDs, err
 }
 
@@ -166,37 +158,47 @@ func (s *session) getReplayedDays(reading clockReading) cell.DayRange {
 // laneRecord is the payload of a link.KindLaneCursor record: one cursor, and what its batch has added to the flags.
 type laneRecord struct {
 	laneCursors
-	Doubts         doubts `json:"doubts,omitzero"`
-	UnexpectedDays daySet `json:"unexpected_days,omitempty"`
-	WatchedDays    daySet `json:"watched_days,omitempty"`
+	Doubts         outboxDoubts `json:"doubts,omitzero"`
+	UnexpectedDays daySet       `json:"unexpected_days,omitempty"`
+	WatchedDays    daySet       `json:"watched_days,omitempty"`
+}
+
+// outboxDoubts has days for laneState.ChangedDays and UnexpectedDays. Only 0.6.0 and earlier, whose outboxes kept such
+// days for a successor, wrote the fields after Unacked.
+type outboxDoubts struct {
+	Unacked    daySet `json:"unacked,omitempty"`
+	Outside    daySet `json:"outside,omitempty"`
+	Mismatched daySet `json:"mismatched,omitempty"`
+	Rejected   daySet `json:"rejected,omitempty"`
+	Cleared    daySet `json:"cleared,omitempty"`
+}
+
+func (s *laneState) addDoubts(added outboxDoubts) {
+	s.ChangedDays.addAll(slices.Concat(added.Unacked, added.Mismatched, added.Rejected, added.Cleared))
+	s.UnexpectedDays.addAll(added.Outside)
 }
 
 // laneCursors is part of a checkpoint.
 type laneCursors struct {
 	Cursors map[string]lane.Cursor `json:"cursors,omitempty"`
 	// ReplayStart is the first day of which a replay is recorded, and so the first that a cursor can cover.
-	ReplayStart cell.Day                 `json:"replay_start,omitzero"`
-	Exchanges   map[string]doubtExchange `json:"exchanges,omitempty"`
+	ReplayStart cell.Day `json:"replay_start,omitzero"`
 }
 
-func (c *laneCursors) mergeCursors(changed laneCursors) {
-	if c.Cursors == nil {
-		c.Cursors = map[string]lane.Cursor{}
+func (s *checkpointState) applyLaneChanges(changed laneRecord) {
+	if s.Lanes.Cursors == nil {
+		s.Lanes.Cursors = map[string]lane.Cursor{}
 	}
-	if c.Exchanges == nil {
-		c.Exchanges = map[string]doubtExchange{}
-	}
-	maps.Copy(c.Cursors, changed.Cursors)
-	maps.Copy(c.Exchanges, changed.Exchanges)
-	c.ReplayStart = changed.ReplayStart
+	maps.Copy(s.Lanes.Cursors, changed.Cursors)
+	s.Lanes.ReplayStart = changed.ReplayStart
+	s.Lanes.addDoubts(changed.Doubts)
+	s.Lanes.UnexpectedDays.addAll(changed.UnexpectedDays)
+	s.Watched.Days.addAll(changed.WatchedDays)
 }
 
 func (s *checkpointState) applyLaneRecord(payload []byte) error {
 	var changed laneRecord
 	err := json.Unmarshal(payload[1:], &changed)
-	s.Lanes.mergeCursors(changed.laneCursors)
-	s.Lanes.addInherited(changed.Doubts)
-	s.Lanes.UnexpectedDays.addAll(changed.UnexpectedDays)
-	s.Watched.Days.addAll(changed.WatchedDays)
+	s.applyLaneChanges(changed)
 	return err
 }

@@ -76,8 +76,8 @@ func TestAdoptedRejectionIsAGapUntilItsCorrectionAndControlTotals(t *testing.T) 
 	s.requireGaps("gateway_replaced 1..1, rejected_transactions 1..1")
 	s.sendThrough(s.a, newReturn("refund", "", oneDay+10*time.Hour, 100))
 	s.reportUntil(2*oneDay+12*time.Hour, s.a, s.b)
-	s.requireGaps("rejected_transactions 1..1") // The lost gateway can have had other rejections.
-	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 1, 1)
+	s.requireGaps("gateway_replaced 1..1, rejected_transactions 1..1") // The lost gateway can have had others.
+	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 0, 1)
 	s.requireGaps("")
 	s.requireUnverifiedDays("")
 }

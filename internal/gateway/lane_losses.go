@@ -29,6 +29,8 @@ type laneLosses struct {
 	Unreported []lane.Span `json:"unreported,omitempty"`
 	// Awaited has, by lane, the time from the last claim of a running lane to the edit that ended it.
 	Awaited map[string]lane.Span `json:"awaited,omitempty"`
+	// DirectoryStart is when this directory was new, in Unix seconds, or 0 once it has adopted a central version.
+	DirectoryStart int64 `json:"directory_start,omitempty"`
 	// DeletedIDs has the originals whose refunds a late lane can still deliver, without their effect.
 	DeletedIDs deletedIDs `json:"deleted_ids,omitzero"`
 }
@@ -40,6 +42,14 @@ func (e *engine) noteReplacedOutbox(cursor lane.Cursor, header lane.Header) {
 	if !through.IsZero() && through.Before(header.Since.Truncate(time.Millisecond)) &&
 		slices.Contains(listExpectedLanes(e.store.Lanes, e.getDay(through.Unix())), header.Lane) {
 		e.addUnreportedLoss(through, header.Since)
+	}
+}
+
+// noteEarlierLine follows the saving of a lane's line that was confirmed at unixTime. If that precedes this directory,
+// and the aggregators had nothing to adopt, both tiers may have lost what another gateway had from any source.
+func (e *engine) noteEarlierLine(unixTime int64) {
+	if start := e.state.Lanes.Losses.DirectoryStart; unixTime < start-int64(clockTolerance/time.Second) {
+		e.addUnreportedLoss(time.Unix(unixTime, 0), time.Unix(start, 0))
 	}
 }
 
@@ -88,8 +98,7 @@ func (e *engine) listAwaitedCaveats() []caveatDays {
 	if len(days) == 0 {
 		return nil
 	}
-	unverified := privacy.Caveat{Kind: wire.Caveat_UNVERIFIED, IsUnconditional: true}
-	return []caveatDays{newOutsideCaveat(days), {unverified, days}}
+	return []caveatDays{{privacy.Caveat{Kind: wire.Caveat_UNVERIFIED, IsUnconditional: true}, days}}
 }
 
 // noteEndedLanes follows each release. A lane has one more day after its last to report that.
@@ -114,9 +123,9 @@ func (e *engine) addUnreportedLoss(since, through time.Time) {
 	losses.Unreported, e.needsCheckpoint = lane.JoinSpans(append(losses.Unreported, span), lane.MaxExceptCount), true
 }
 
-// flagLaneLosses flags the days of each new loss. It waits for the claim, since an adoption may show that a
-// predecessor has flagged them.
+// flagLaneLosses flags the days of each new loss. It waits for the claim, since an adoption replaces the ledger.
 func (e *engine) flagLaneLosses() error {
+	recordingSince := minNonzero(e.builder.recordingSince, e.state.EarliestTime)
 	if !e.hasClaimed || e.builder.recordingSince == 0 {
 		return nil
 	}
@@ -127,7 +136,8 @@ func (e *engine) flagLaneLosses() error {
 			continue
 		}
 		for _, span := range cursor.Losses {
-			if !e.wasLossFlagged(span, losses.Flagged[id]) {
+			contains := func(other lane.Span) bool { return other.Since <= span.Since && span.Through <= other.Through }
+			if !slices.ContainsFunc(losses.Flagged[id], contains) {
 				spans = append(spans, span)
 			}
 		}
@@ -141,17 +151,8 @@ func (e *engine) flagLaneLosses() error {
 	for _, span := range spans {
 		lostDays.addAll(e.listSpanDays(span))
 	}
-	lostDays.remove(0, e.getDay(e.builder.recordingSince)-1)
+	lostDays.remove(0, e.getDay(recordingSince)-1)
 	return e.flagLostDays(lostDays.intersect(daySet{{First: e.getReplayStart(), Last: cell.MaxDay}}))
-}
-
-// wasLossFlagged reports whether one of flagged contains span, or the writer of the adopted version has flagged it.
-func (e *engine) wasLossFlagged(span lane.Span, flagged []lane.Span) bool {
-	contains := func(other lane.Span) bool { return other.Since <= span.Since && span.Through <= other.Through }
-	days := e.listSpanDays(span)
-	days.remove(0, e.getDay(e.builder.recordingSince)-1)
-	return slices.ContainsFunc(flagged, contains) ||
-		time.UnixMilli(span.Through).Unix() < e.state.Lanes.Judged.Through && len(days.subtract(e.listOutsideDays())) == 0
 }
 
 // flagLostDays follows a loss of lines that a lane has confirmed on lostDays.
@@ -162,7 +163,7 @@ func (e *engine) flagLostDays(lostDays daySet) error {
 	var affectedDays daySet
 	for _, lost := range lostDays {
 		first := max(lost.First-cell.Day(e.getLongestWindowDays()), e.getDay(e.builder.recordingSince))
-		affectedDays.add(first, lost.Last)
+		affectedDays.add(min(first, lost.First), lost.Last)
 		e.markWindowUnproven(lost.First)
 	}
 	e.markOutsideLanes(affectedDays)

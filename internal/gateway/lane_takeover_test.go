@@ -34,16 +34,32 @@ func TestTakeoverBeforeTheFirstSaleLeavesNoFlag(t *testing.T) {
 	s.requireHealed()
 }
 
-// takeOverFromCopyAt continues on what a standby has: the synced files, as package mirror and test/store check.
-func (s *laneStore) takeOverFromCopyAt(sinceStart time.Duration) {
+// takeOver continues on what a standby has: the synced files, as package mirror and test/store check.
+func (s *testStore) takeOver() {
+	s.t.Helper()
 	s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
-	s.syncAsNewProcess()
-	s.reportUntil(sinceStart, s.a, s.b)
-	s.syncAsNewProcess()
 }
 
 func (s *laneStore) takeOverAt(sinceStart time.Duration) {
+	s.takeOver()
+	s.resumeAt(sinceStart)
+}
+
+// recoverAt is takeOverAt without a current copy.
+func (s *laneStore) recoverAt(sinceStart time.Duration) {
 	s.replaceDisk(nil)
+	s.resumeAt(sinceStart)
+}
+
+func (s *laneStore) replaceAt(sinceStart time.Duration, hasCopy bool) {
+	if hasCopy {
+		s.takeOverAt(sinceStart)
+	} else {
+		s.recoverAt(sinceStart)
+	}
+}
+
+func (s *laneStore) resumeAt(sinceStart time.Duration) {
 	s.syncAsNewProcess()
 	s.reportUntil(sinceStart, s.a, s.b)
 	s.syncAsNewProcess()
@@ -57,7 +73,7 @@ func TestTakeoversAfterTheLastSalePostNothingLate(t *testing.T) {
 			s.syncAsNewProcess()
 		}
 		for hour := range time.Duration(3) {
-			s.takeOverAt(oneDay + (20+hour)*time.Hour)
+			s.recoverAt(oneDay + (20+hour)*time.Hour)
 		}
 		s.reportUntil(2*oneDay+9*time.Hour, s.a, s.b)
 		s.syncAsNewProcess()
@@ -85,6 +101,7 @@ func TestReleaseBeforeTheAdoptionKeepsACancelledSaleCancelled(t *testing.T) {
 	s.sendThrough(s.a)
 	s.syncAsNewProcess()
 	s.reportUntil(5*oneDay, s.a, s.b)
+	s.closeAfterLoss()
 	s.settle()
 	s.syncAsNewProcess()
 	if actual := s.sumCentral(cell.ViewPartition); actual != expected {

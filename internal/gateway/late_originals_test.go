@@ -37,7 +37,6 @@ func TestLateOriginalOfALostRefundIsAGap(t *testing.T) {
 				}
 				s.reportUntil(2*oneDay, outboxes...)
 				s.syncAsNewProcess()
-				s.reportUntil(2*oneDay+time.Minute, outboxes...) // The outboxes drop the doubts from before the release.
 				scenario.loseEntry(s)
 				s.syncAsNewProcess()
 				if scenario.isAfterLoss {
@@ -45,7 +44,9 @@ func TestLateOriginalOfALostRefundIsAGap(t *testing.T) {
 				}
 				if !hasOriginal {
 					s.reportUntil(3*oneDay, s.a, s.b)
-					s.requireGaps("rejected_transactions 1..1")
+					if !s.hasGapOnDay(1) {
+						t.Error("the day of the refused return is no gap")
+					}
 					return
 				}
 				s.sendThrough(s.b, newSales("late", 20, 12*time.Hour)...)
@@ -55,26 +56,25 @@ func TestLateOriginalOfALostRefundIsAGap(t *testing.T) {
 				s.restart(s.disk.CopyAfterPowerLoss(nil))
 				s.reportUntil(3*oneDay, s.a, s.b)
 				s.closeWithCount(0, 60)
-				s.requireGaps("rejected_transactions 0..1")
+				if !s.isFlagged(0) {
+					t.Error("day 0 is exact without its return")
+				}
 				s.sendThrough(s.a, refund)
 				s.closeWithCount(1, 21)
+				s.closeAfterLoss()
 				s.requireGaps("")
 			})
 		}
 	}
 }
 
-// See journal/bugs/late-original-of-a-lost-refund-is-no-gap.md.
 func TestLateOriginalOfALostVoidIsAGapAfterTotalsWithoutACount(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is exact without its void`) {
-		return
-	}
 	s := newSyncedLaneStore(t)
 	s.postDirectly(newVoid("void", "late-0", directPostTime))
 	s.reportUntil(2*oneDay, s.a, s.b)
 	s.syncAsNewProcess()
 	s.sendHeartbeats()
-	s.takeOverAt(2*oneDay + time.Hour)
+	s.recoverAt(2*oneDay + time.Hour)
 	s.closeWithTotals(1, 4000, 0, 40)
 	s.sendThrough(s.b, newSales("late", 20, 12*time.Hour)...)
 	s.reportUntil(4*oneDay, s.a, s.b)
@@ -125,9 +125,6 @@ func newLaneStoreWithRefusedReturn(t *testing.T) *laneStore {
 }
 
 func TestAmountsEndTheGapOfALateSaleBeforeALostRejection(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "rejected_transactions 0..0", expected ""`) {
-		return
-	}
 	s := newLaneStoreWithRefusedReturn(t)
 	s.takeOverAt(2*oneDay + time.Hour)
 	s.sendThrough(s.b, newSales("other", 20, 12*time.Hour)...)
@@ -140,15 +137,12 @@ func TestAmountsEndTheGapOfALateSaleBeforeALostRejection(t *testing.T) {
 }
 
 func TestVoidsHideNoLateOriginalOfALostRefund(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is exact without its return`) {
-		return
-	}
 	s := newLaneStoreWithRefusedReturn(t)
 	s.b.lines = append(s.b.lines, newSales("late", 20, 9*time.Hour)...)
 	for index := range 20 {
 		s.b.lines = append(s.b.lines, newVoid(fmt.Sprint("void-", index), fmt.Sprint("b9h0m0s-", index), 9*time.Hour))
 	}
-	s.takeOverAt(2*oneDay + time.Hour)
+	s.recoverAt(2*oneDay + time.Hour)
 	s.reportUntil(4*oneDay, s.a, s.b)
 	if !s.isFlagged(0) {
 		t.Error("day 0 is exact without its return")

@@ -3,15 +3,10 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // The rejected line is a sale, and day 0 has no rejection. See journal/bugs/clearing-leaves-a-late-lanes-day-a-gap.md.
 func TestTotalsEndTheGapOfALateLaneBeforeAClearedRejection(t *testing.T) {
-	if knownbug.ExpectFailure(t, `hasTakeover=true: the gaps are "rejected_transactions 0..0, cleared 1..1"`) {
-		return
-	}
 	for _, hasTakeover := range []bool{false, true} {
 		s := newLaneStore(t)
 		s.tradeInBothLanes(9 * time.Hour)
@@ -23,7 +18,7 @@ func TestTotalsEndTheGapOfALateLaneBeforeAClearedRejection(t *testing.T) {
 		s.reportUntil(2*oneDay, s.a)
 		s.syncAsNewProcess()
 		if hasTakeover {
-			s.replaceDisk(nil)
+			s.takeOver()
 			s.syncAsNewProcess()
 		}
 		s.sendThrough(s.b, newSales("late", 20, 12*time.Hour)...)

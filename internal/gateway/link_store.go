@@ -22,15 +22,6 @@ func (s linkStore) MayBeReplayed(r *link.Record) bool {
 	return s.state.Recovery.mayHold(r) && s.hasLanes(r.Day)
 }
 
-func (s linkStore) WasRefunded(void, sale *link.Record) bool {
-	refunded := s.state.Lanes.Verdicts.RefundedVoids
-	return len(refunded) > 0 && refunded.contains(s.getVoidKey(void, sale))
-}
-
-func (s linkStore) WasOriginalDeleted(refund, original *link.Record) bool {
-	return s.wasOriginalDeleted(refund, original)
-}
-
 func (s linkStore) ListWaitingVoidTimes(originalID string) (times []int64) {
 	for _, sequence := range s.rejected.voidsByOriginalID[originalID] {
 		if entry := s.rejected.getEntry(sequence); entry != nil {

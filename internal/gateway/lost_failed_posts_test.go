@@ -3,19 +3,14 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // The standby has no poll from after the failure, or runs 0.5.0, which ignores the failed days.
 func TestTakeoverWithoutAPollFlagsAFailedDirectPost(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is exact without the failed return`) {
-		return
-	}
 	s := newSyncedLaneStore(t)
 	s.reportUntil(directPostTime+30*time.Minute, s.a, s.b)
 	s.failDirectPost(newReturn("return", firstLaneSaleID, directPostTime, 100))
-	s.takeOverAt(directPostTime + 40*time.Minute)
+	s.recoverAt(directPostTime + 40*time.Minute)
 	s.reportUntil(3*oneDay, s.a, s.b)
 	if !s.isFlagged(0) {
 		t.Error("day 0 is exact without the failed return")

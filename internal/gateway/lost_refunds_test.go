@@ -74,7 +74,7 @@ func TestRandomLossesKeepTheGapOfARefusedRefundsSale(t *testing.T) {
 		now := 2 * oneDay
 		s.reportUntil(now, s.a, s.b)
 		steps := []func(){
-			func() { s.clearDay(1) }, s.syncAsNewProcess, func() { s.takeOverAt(now) },
+			func() { s.clearDay(1) }, s.syncAsNewProcess, func() { s.recoverAt(now) },
 			func() { s.damageRejectedList(); s.syncAsNewProcess() },
 		}
 		for _, index := range random.Perm(len(steps)) {
@@ -100,7 +100,7 @@ func TestTakeoverKeepsTheGapOfAClearedRefundsSale(t *testing.T) {
 		if isSynced {
 			s.syncAsNewProcess()
 		}
-		s.takeOverAt(3 * oneDay)
+		s.recoverAt(3 * oneDay)
 		s.closeWithRecordedCounts(0, 0)
 		if !s.isFlagged(0) {
 			t.Errorf("isSynced=%t: day 0 is exact without its refund; the gaps are %q", isSynced, s.formatGaps())
@@ -131,7 +131,7 @@ func TestVoidOfARemovedConflictKeepsTheFirstSaleAfterDamage(t *testing.T) {
 
 func TestTotalsOfASalesDayEndNoGapOfALostRefundOfTheDayBefore(t *testing.T) {
 	for name, loseEntry := range map[string]func(*laneStore){
-		"takeover": func(s *laneStore) { s.takeOverAt(2*oneDay + time.Hour) },
+		"takeover": func(s *laneStore) { s.recoverAt(2*oneDay + time.Hour) },
 		"damage":   func(s *laneStore) { s.damageRejectedList(); s.syncAsNewProcess() },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -142,6 +142,7 @@ func TestTotalsOfASalesDayEndNoGapOfALostRefundOfTheDayBefore(t *testing.T) {
 			loseEntry(s)
 			s.reportUntil(3*oneDay, s.a, s.b)
 			s.closeWithCount(1, 40)
+			s.closeWithCount(2, 0)
 			s.requireGaps("rejected_transactions 0..1")
 			s.sendThrough(s.a, newReturn("refund", "a33h0m0s-0", 23*time.Hour, 100))
 			s.closeWithCount(0, 41)

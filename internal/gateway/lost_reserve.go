@@ -38,7 +38,7 @@ func (e *engine) findUnreleasedSlots() error {
 		_, isDeleted := e.state.Deleted[info.Day]
 		_, isArchived := current.Archived[info.Day]
 		if isDeleted || isArchived || !e.hasLanes(info.Day) || excludedDays.contains(info.Day) ||
-			e.state.Lanes.SettledDays.contains(info.Day) || len(current.ListGroupDays(info.Day)) > 1 {
+			len(current.ListGroupDays(info.Day)) > 1 {
 			continue
 		}
 		cells, err := e.cells.ReadDay(info.Day)

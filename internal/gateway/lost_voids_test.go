@@ -5,13 +5,14 @@ import (
 	"time"
 )
 
+// The aggregators learn of the refusal only with the next release.
 func TestTotalsWithoutACountEndNoGapOfARefusedVoidAfterATakeover(t *testing.T) {
-	for _, takeoverTime := range []time.Duration{directPostTime + 40*time.Minute, 2 * oneDay} {
+	for takeoverTime, hasCopy := range map[time.Duration]bool{directPostTime + 40*time.Minute: true, 2 * oneDay: false} {
 		s := newSyncedLaneStore(t)
 		s.postDirectly(newVoid("void", firstLaneSaleID, directPostTime))
 		s.reportUntil(takeoverTime, s.a, s.b)
 		s.syncAsNewProcess()
-		s.takeOverAt(takeoverTime + time.Minute)
+		s.replaceAt(takeoverTime+time.Minute, hasCopy)
 		s.reportUntil(3*oneDay, s.a, s.b)
 		s.closeWithTotals(0, 4000, 0, 40)
 		s.closeWithTotals(1, 4000, 0, 40)
@@ -23,7 +24,7 @@ func TestTotalsWithoutACountEndNoGapOfARefusedVoidAfterATakeover(t *testing.T) {
 
 func TestCountWithAWaitingVoidEndsTheGapsOfLostRejections(t *testing.T) {
 	for name, loseEntries := range map[string]func(*laneStore){
-		"takeover": func(s *laneStore) { s.takeOverAt(4*oneDay + 12*time.Hour) },
+		"takeover": func(s *laneStore) { s.recoverAt(4*oneDay + 12*time.Hour) },
 		"damage":   func(s *laneStore) { s.damageRejectedList(); s.syncAsNewProcess() },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -44,6 +45,7 @@ func TestCountWithAWaitingVoidEndsTheGapsOfLostRejections(t *testing.T) {
 			}
 			s.closeWithCount(3, 42)
 			s.tradeDays(5, 5)
+			s.closeAfterLoss()
 			s.requireGaps("")
 			s.requireUnverifiedDays("")
 		})

@@ -36,12 +36,12 @@ func listMigrations() []migration {
 		{0, 7, infallible((*engine).upgradeRecovery)},
 		{8, 8, infallible((*engine).markDroppedQuarantine)},
 		{0, 8, infallible((*engine).upgradeUnmatchedRefunds)},
-		{0, 8, (*engine).upgradeVerdicts},
 		{0, 9, (*engine).upgradeOrigins},
 		{8, 9, infallible((*engine).flagReplayedOldDays)},
 		{0, 9, (*engine).upgradeVoidUnits},
 		{0, 9, infallible((*engine).upgradeWatchedDays)},
 		{8, 9, infallible((*engine).upgradeBatchTimes)},
+		{8, 10, infallible((*engine).upgradeInheritedDoubts)},
 	}
 }
 
@@ -74,6 +74,14 @@ func (e *engine) flagReplayedOldDays() {
 	e.state.UnverifiedDays.addAll(days)
 	e.markOutsideLanes(days)
 	lanes.UnmarkedThrough = 0
+}
+
+// upgradeInheritedDoubts makes the days unverified that the outboxes had brought from another gateway since the claim.
+func (e *engine) upgradeInheritedDoubts() {
+	for _, inherited := range e.state.Lanes.Inherited {
+		e.state.Lanes.addDoubts(inherited)
+	}
+	e.state.Lanes.Inherited = nil
 }
 
 // upgradeWatchedDays requires control totals for the watched days that are not exact for good.

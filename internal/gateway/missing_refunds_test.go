@@ -5,15 +5,11 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestTakeoverKeepsTheFlagsOfAMismatchThatGainsRefundsOffline(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is exact`) {
-		return
-	}
 	s := newLaneStoreWithEndedDays(t)
 	s.closeWithTotals(1, 4100, 0, 41)
 	s.sendHeartbeats()
@@ -21,16 +17,13 @@ func TestTakeoverKeepsTheFlagsOfAMismatchThatGainsRefundsOffline(t *testing.T) {
 	s.closeWithTotals(1, 4100, 100, 41)
 	s.requireUnverifiedDays("0..0")
 	s.sendHeartbeats()
-	s.takeOverAndReport()
+	s.recoverAndReport()
 	if !s.isFlagged(0) {
 		t.Error("day 0 is exact, although the totals of day 1 have shown a missing refund")
 	}
 }
 
 func TestOwnTotalsEndNoFlagOfLostImportedReturns(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is exact with refund_cents=0`) {
-		return
-	}
 	s := newLaneStore(t)
 	s.setCorrectionWindow(4)
 	s.tradeInBothLanes(9 * time.Hour)
@@ -48,8 +41,8 @@ func TestOwnTotalsEndNoFlagOfLostImportedReturns(t *testing.T) {
 	for _, sale := range sales {
 		returns = append(returns, newReturn("return-"+sale.ID, sale.ID, 3*oneDay+15*time.Hour, 100))
 	}
-	s.importHistory(s.sendHeartbeats, returns...)
-	s.takeOverAndReport()
+	s.importHistory(s.syncCentral, returns...)
+	s.recoverAndReport()
 	importSales()
 	if cents := s.sumCentralDay(1)[cell.RefundCents]; cents != 1200 && !s.isFlagged(1) {
 		t.Errorf("day 1 is exact with refund_cents=%d, expected 1200; day 3 is flagged: %t", cents, s.isFlagged(3))

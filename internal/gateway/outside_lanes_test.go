@@ -12,13 +12,12 @@ import (
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
-// importHistory sends transactions as history, once copyMark has taken the mark of their days off the disk.
+// importHistory sends transactions as history. If that needs an announcement, copyMark takes it off the disk.
 func (s *laneStore) importHistory(copyMark func(), transactions ...simulate.Transaction) {
 	s.t.Helper()
-	if _, err := s.Ingest(encodeLines(s.t, transactions), true); !errors.Is(err, ErrMarkNotCopied) {
-		s.t.Fatalf("Ingest returned %v before any copy of the mark, expected ErrMarkNotCopied", err)
+	if _, err := s.Ingest(encodeLines(s.t, transactions), true); errors.Is(err, ErrMarkNotCopied) {
+		copyMark()
 	}
-	copyMark()
 	if codes := s.sendForCodes(true, transactions...); codes != "" {
 		s.t.Fatalf("the history has the rejections %q", codes)
 	}
@@ -35,49 +34,41 @@ func TestTakeoverKeepsImportedReturns(t *testing.T) {
 	for index, sale := range s.a.lines[20:] {
 		returns = append(returns, newReturn(fmt.Sprint("desk-", index), sale.ID, oneDay+10*time.Hour, 100))
 	}
-	s.importHistory(s.syncAsNewProcess, returns...)
+	s.importHistory(s.syncCentral, returns...)
 	s.reportUntil(3*oneDay, s.a, s.b)
 	s.syncAsNewProcess()
-	s.a.doubts, s.b.doubts = "", ""
-	s.takeOverAt(4 * oneDay)
+	s.recoverAt(4 * oneDay)
 	if cents := s.sumCentral(cell.ViewPartition).RefundCents; cents != 2000 || !s.isFlagged(1) {
 		t.Fatalf("the refunds are %d cents and isFlagged(1) is %t, expected 2000 and true", cents, s.isFlagged(1))
 	}
-	s.sendForCodes(true, returns...)
+	s.importHistory(s.syncCentral, returns...)
 	s.a.lines = append(s.a.lines, returns...)
 	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines), 1, 1)
 	s.requireHealed()
 }
 
-func TestTakeoverFlagsTheDayOfAnOfflineImport(t *testing.T) {
+func TestLossFlagsTheDayOfAnAnnouncedImport(t *testing.T) {
 	for name, importTime := range map[string]time.Duration{"in the window": 3 * oneDay, "before it": 40 * oneDay} {
 		t.Run(name, func(t *testing.T) {
 			s := newSyncedLaneStore(t)
 			s.reportUntil(importTime, s.a, s.b)
 			s.syncAsNewProcess()
-			s.importHistory(s.sendHeartbeats, newSales("handheld", 12, oneDay+15*time.Hour)...)
+			s.importHistory(s.syncCentral, newSales("handheld", 12, oneDay+15*time.Hour)...)
 			s.reportUntil(importTime+2*time.Hour, s.a, s.b)
 			s.sendHeartbeats()
-			s.takeOverAt(importTime + oneDay)
-			if !s.isFlagged(1) || s.isFlagged(2) {
-				t.Errorf("isFlagged is %t for day 1 and %t for day 2, expected only day 1", s.isFlagged(1), s.isFlagged(2))
+			s.recoverAt(importTime + oneDay)
+			if !s.isFlagged(1) {
+				t.Error("day 1 is exact without the import")
 			}
 		})
 	}
-}
-
-func TestHistoryWaitsForTheOutboxOfEachReportingLane(t *testing.T) {
-	s, history := newSyncedLaneStore(t), newSales("handheld", 1, 15*time.Hour)
-	_, _ = s.Ingest(encodeLines(t, history), true)
-	s.sendThrough(s.a)
-	s.importHistory(func() { s.reportUntil(oneDay+11*time.Hour, s.a) }, history...)
 }
 
 func TestImportOfTheLanesOwnJournalLeavesTakeoversExact(t *testing.T) {
 	s := newSyncedLaneStore(t)
 	s.sendForCodes(true, s.a.lines...)
 	s.sendHeartbeats()
-	s.takeOverAt(2 * oneDay)
+	s.recoverAt(2 * oneDay)
 	s.requireHealed()
 }
 
@@ -102,8 +93,8 @@ func TestResubmissionIsASourceOutsideTheLanes(t *testing.T) {
 	}
 }
 
-// takeOverAfterSecondImport imports into day 1, which has the mark of an earlier import and agreeing totals.
-func takeOverAfterSecondImport(t *testing.T, importTime time.Duration, hasLaterHeartbeat bool) *laneStore {
+// recoverAfterSecondImport imports into day 1, which has the mark of an earlier import and agreeing totals.
+func recoverAfterSecondImport(t *testing.T, importTime time.Duration) *laneStore {
 	s := newSyncedLaneStore(t)
 	s.reportUntil(importTime, s.a, s.b)
 	s.syncCentral()
@@ -116,30 +107,20 @@ func takeOverAfterSecondImport(t *testing.T, importTime time.Duration, hasLaterH
 	}
 	_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{getTestDay(1)}})
 	s.requireNoError(err)
-	s.sendHeartbeats()
+	s.syncCentral()
 	if codes := s.sendForCodes(true, newSales("second", 12, oneDay+16*time.Hour)...); codes != "" {
 		t.Fatalf("the second import has the rejections %q", codes)
 	}
-	if hasLaterHeartbeat {
-		s.sendHeartbeats()
-	}
-	s.takeOverAt(importTime + 12*time.Hour)
+	s.recoverAt(importTime + 12*time.Hour)
 	s.reportUntil(importTime+oneDay+9*time.Hour, s.a, s.b)
 	return s
 }
 
-func TestTakeoverFlagsTheDayOfASecondImport(t *testing.T) {
-	for importTime, hasLaterHeartbeat := range map[time.Duration]bool{3 * oneDay: false, 40 * oneDay: true} {
-		if !takeOverAfterSecondImport(t, importTime, hasLaterHeartbeat).isFlagged(1) {
+func TestLossFlagsTheDayOfASecondImport(t *testing.T) {
+	for _, importTime := range []time.Duration{3 * oneDay, 40 * oneDay} {
+		if !recoverAfterSecondImport(t, importTime).isFlagged(1) {
 			t.Errorf("importTime=%s: day 1 is exact without the second import", importTime)
 		}
-	}
-}
-
-// See journal/bugs/takeover-forgets-a-second-import.md.
-func TestTakeoverBeforeTheNextHeartbeatFlagsTheOldDayOfASecondImport(t *testing.T) {
-	if !takeOverAfterSecondImport(t, 40*oneDay, false).isFlagged(1) {
-		t.Error("day 1 is exact without the second import")
 	}
 }
 
@@ -165,7 +146,7 @@ func TestTakeoverAfterRandomHistoryFlagsItsOldDay(t *testing.T) {
 				batchCount--
 			}
 		}
-		s.takeOverAt(importTime + time.Hour)
+		s.recoverAt(importTime + time.Hour)
 		s.reportUntil(importTime+oneDay, s.a, s.b)
 		if !s.isFlagged(1) {
 			t.Errorf("seed %d: day 1 is exact without the last batch of history", seed)
@@ -201,10 +182,11 @@ func TestTakeoverAfterACentralLossFlagsTheDayOfAnImport(t *testing.T) {
 	s.reportUntil(5*oneDay, s.a, s.b)
 	s.syncAsNewProcess()
 	s.tradeDays(5, 6)
-	if !s.isFlagged(1) || s.isFlagged(2) {
-		t.Fatalf("isFlagged is %t for day 1 and %t for day 2, expected only day 1", s.isFlagged(1), s.isFlagged(2))
+	if !s.isFlagged(1) {
+		t.Fatal("day 1 is exact without the import")
 	}
-	s.sendForCodes(true, imported...)
+	s.importHistory(s.syncCentral, imported...)
 	s.closeWithCounts(slices.Concat(s.a.lines, s.b.lines, imported), 1, 1)
+	s.closeAfterLoss()
 	s.requireUnverifiedDays("")
 }

@@ -40,7 +40,7 @@ func TestTakeoverFlagsNothingIfTheWritersLanesAreKnown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSyncedLaneStore(t)
 			prepareTakeover(s)
-			s.takeOverAt(oneDay + 12*time.Hour)
+			s.recoverAt(oneDay + 12*time.Hour)
 			s.requireHealed()
 		})
 	}

@@ -76,7 +76,7 @@ func TestLossOfBothCheckpointsKeepsTheMarkOfASourceOutsideTheLanes(t *testing.T)
 	_, err := s.MarkUnverified(ImportMark{Dates: []cell.Day{getTestDay(0)}})
 	s.requireNoError(err)
 	s.loseBothCheckpoints()
-	if !s.engine.hasOutsideSource(getTestDay(0)) {
+	if !s.engine.listOutsideDays().contains(getTestDay(0)) {
 		t.Errorf("the caveats are %v, expected OUTSIDE_LANES on day 0", s.GetSummary().Caveats)
 	}
 }

@@ -30,8 +30,8 @@ func requireBookingAfterTakeover(t *testing.T, late ...simulate.Transaction) {
 	requireBookingAfterReplay(t, false, late)
 }
 
-// requireBookingAfterReplay is requireBookingAfterTakeover for outboxes that save the voids' bookings, or do not.
-func requireBookingAfterReplay(t *testing.T, hasVerdicts bool, late []simulate.Transaction) {
+// requireBookingAfterReplay is requireBookingAfterTakeover for a successor with a copy, or without.
+func requireBookingAfterReplay(t *testing.T, hasCopy bool, late []simulate.Transaction) {
 	t.Helper()
 	s := newSyncedLaneStore(t)
 	voidSale := func(id string) simulate.Transaction { return newVoid("void-"+id, id, voidedSaleTime) }
@@ -49,12 +49,10 @@ func requireBookingAfterReplay(t *testing.T, hasVerdicts bool, late []simulate.T
 	}
 	s.b.lines = append(s.b.lines, late...)
 	expected.Add(sumTransactions(late))
-	if !hasVerdicts {
-		s.discardDoubts()
-	}
 
-	s.takeOverAt(2*oneDay + 12*time.Hour)
+	s.replaceAt(2*oneDay+12*time.Hour, hasCopy)
 	s.reportUntil(3*oneDay+9*time.Hour, s.a, s.b)
+	s.closeAfterLoss()
 	s.settle()
 	s.syncAsNewProcess()
 	if actual := s.sumCentral(cell.ViewPartition); actual != expected {

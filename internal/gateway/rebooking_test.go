@@ -36,23 +36,17 @@ func TestReplayWithoutVerdictsKeepsARefundedVoidBesideEqualRefunds(t *testing.T)
 }
 
 // requireBookingBesideReturns is requireBookingAfterReplay for 12 late sales, and 12 returns of minCents or more.
-func requireBookingBesideReturns(t *testing.T, hasVerdicts bool, minCents int64) {
+func requireBookingBesideReturns(t *testing.T, hasCopy bool, minCents int64) {
 	t.Helper()
 	late := newSales("late", 12, voidedSaleTime)
 	for index := range int64(12) {
 		late = append(late, newReturn(fmt.Sprint("return-", index), "", voidedSaleTime, minCents+index))
 	}
-	requireBookingAfterReplay(t, hasVerdicts, late)
+	requireBookingAfterReplay(t, hasCopy, late)
 }
 
 // The first failback archives the deleted day, which has a refunded void, and its replay cancels that sale instead.
 func TestSecondFailbackKeepsAnArchivedDayWithARefundedVoid(t *testing.T) {
-	requireArchivedDayAfterFailbacks(t, true)
-	requireArchivedDayAfterFailbacks(t, false)
-}
-
-func requireArchivedDayAfterFailbacks(t *testing.T, hasVerdicts bool) {
-	t.Helper()
 	s := newLaneStore(t)
 	s.setCorrectionWindow(4)
 	for day := range time.Duration(8) {
@@ -68,14 +62,9 @@ func requireArchivedDayAfterFailbacks(t *testing.T, hasVerdicts bool) {
 	if expected[cell.RefundCents] != 100 {
 		t.Fatalf("day 1 has %v before the takeovers, expected refunds of 100 cents", expected)
 	}
-	if !hasVerdicts {
-		s.discardDoubts()
-		s.engine.state.Lanes.Verdicts = sharedVerdicts{}
-		s.settle()
-	}
 	for _, failbackDay := range []time.Duration{8, 22} { // The second follows the replay period of day 1.
 		standby, day := s.disk.CopyFiles(), s.clock.now.Sub(testStart)/oneDay+1
-		s.takeOverAt(day*oneDay + 7*time.Hour)
+		s.recoverAt(day*oneDay + 7*time.Hour)
 		for ; day < failbackDay; day++ {
 			s.tradeInBothLanes(day*oneDay + 9*time.Hour)
 			s.syncAsNewProcess()
@@ -89,6 +78,7 @@ func requireArchivedDayAfterFailbacks(t *testing.T, hasVerdicts bool) {
 		s.tradeInBothLanes(day*oneDay + 9*time.Hour)
 		s.settle()
 		s.syncAsNewProcess()
+		s.closeAfterLoss()
 		if actual := s.sumCentralDay(1); actual != expected || s.isFlagged(1) {
 			t.Fatalf("failback on day %d: day 1 has %v and isFlagged=%t, expected %v", day, actual, s.isFlagged(1), expected)
 		}

@@ -202,7 +202,7 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 		return slices.ContainsFunc(known, func(r txlog.Range) bool { return r.Start <= lost.Start && lost.End <= r.End })
 	})
 	if len(newlyLost) > 0 || !e.rejected.hasFile { // The entries behind these gaps are lost.
-		e.addDamagedRefunds(*rejectedDays)
+		e.addLostRefunds(*rejectedDays, *rejectedDays)
 		if e.rejected.hasFile {
 			rejectedDays.removeAll(e.rejected.listDays())
 		}

@@ -27,14 +27,8 @@ type recovery struct {
 	Horizon  int64    `json:"horizon,omitempty"`
 	// SaleDays are the days of which they can hold a sale. One of any other day keeps its shopper, and so its day.
 	SaleDays daySet `json:"sale_days,omitempty"`
-	// CurrentDays have lanes, and had no gap and no flag in the adopted version. They need not have ended.
-	CurrentDays daySet `json:"current_days,omitempty"`
-	// WholeDays are those of them that it had closed, with nothing withheld.
-	WholeDays daySet `json:"whole_days,omitempty"`
 	// UnreleasedSlots has, for some of SaleDays, a bit for each hour of which they hold no sale.
 	UnreleasedSlots map[cell.Day]uint64 `json:"unreleased_slots,omitempty"`
-	// UnmatchedSales counts the sales of the adopted hourly cells that the log lacks, on days with lanes.
-	UnmatchedSales hourlySaleCounts `json:"unmatched_sales,omitempty"`
 	// LogStart is the start of the log at the adoption. A replay may bring the transactions before it again.
 	LogStart txlog.Position `json:"log_start,omitempty"`
 	// IsLogApplied is set once the adoption has applied the log. ArrivalCount counts the balance's transactions since.
@@ -116,8 +110,7 @@ func (e *engine) belongsInBalance(r, sale *link.Record) bool {
 
 func (e *engine) addToBalance(r, sale *link.Record) {
 	current := &e.state.Recovery
-	isArrival := current.IsLogApplied && !e.state.Lanes.SettledDays.contains(r.Day)
-	day := r.Day
+	isArrival, day := current.IsLogApplied, r.Day
 	switch r.Kind {
 	case link.KindSale:
 		current.AddEffect(day, toSalesAmounts(r.GetEffect()), isArrival)
@@ -149,7 +142,6 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 		return
 	}
 	isFinal, waitingVoidCounts := e.buffer.PlanFinalDays(options), e.countWaitingVoids()
-	lastIncompleteDay := e.findLastIncompleteDay()
 	getFacts := func(day cell.Day) balance.DayFacts {
 		received := e.state.Received[day]
 		deleted := e.state.Deleted[day]
@@ -159,24 +151,13 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			HasEvidence:  !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
 			HasTotals:    e.state.ControlTotals[day].canVerify(),
 			IsCleared:    e.isAcceptedByClearing(day),
-			IsCovered:    e.state.Lanes.CoveredDays.contains(day),
-			IsSettled:    e.isSettled(day),
-			WindowDays:   e.getWindowDaysOn(day),
-			WasCurrent:   e.state.Recovery.CurrentDays.contains(day),
 			SaleCount:    received.countSales(),
-			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
 			IsFinal:      isFinal(day), IsDeleted: e.isPartlyDeleted(day),
-			HasAllVerdicts:    day > lastIncompleteDay,
 			HasUnlinkedReturn: received.UnlinkedCount > 0,
 			HasUnlinkedVoid:   !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day]+received.EvictedVoidCount > 0,
 		}
 	}
-	unprovenDays := e.listUnprovenSaleDays()
-	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.getLongestEditedWindowDays())
-	e.noteRecoveredOriginals(unprovenDays)
-	for _, day := range e.state.Recovery.ListRefutedDays() {
-		e.markOutsideLanes(daySet{{First: day, Last: day}})
-	}
+	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.catalog.CorrectionWindowDays)
 	e.applyCorrections(corrections)
 	e.needsCheckpoint = e.needsCheckpoint || hasChanged
 	e.buffer.SetReplayedReserves(e.listReplayedReserves(isFinal))
@@ -220,25 +201,20 @@ func (e *engine) addWaitingGaps() {
 }
 
 // hasEvidence reports whether the control totals of day agree with this disk's own transactions. Without totals, the
-// lanes' cursors are evidence. So is the chain file's closure, for a day with no transaction and no gap,
-// cleared or not.
+// chain file's closure is evidence, for a day with no transaction and no gap, cleared or not. The lanes are none: their
+// replay lacks what the lost disk had from imports and operators, and can judge a line in another way.
 func (e *engine) hasEvidence(day cell.Day, waitingVoidCount int64) bool {
 	if totals := e.state.ControlTotals[day]; totals.canVerify() {
 		return !e.state.Recovery.OutdatedTotalDays.contains(day) && e.compareControlTotals(day, waitingVoidCount) == nil
 	}
-	return e.hasLaneEvidence(day) && len(e.state.Recovery.UnmatchedSales[day]) == 0 ||
-		!e.hasLossGap(day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) &&
-			e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
+	return !e.hasLossGap(day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) &&
+		e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
 }
 
 // discardOutdatedEvidence follows a new transaction of day from member.
 func (e *engine) discardOutdatedEvidence(member *batch, day cell.Day) {
 	if member.lane != nil || member.isResubmission {
 		return
-	}
-	if settledDays := &e.state.Lanes.SettledDays; settledDays.contains(day) { // An import can be new to the cells.
-		settledDays.remove(day, day)
-		e.needsCheckpoint = true
 	}
 	// Totals that omit an offline till must not agree because its late sales happen to equal the lost ones.
 	if current := &e.state.Recovery; !member.isHistory && !current.IsProven(day) &&

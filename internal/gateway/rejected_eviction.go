@@ -114,33 +114,13 @@ func (l *rejectedList) addLostDays(days daySet) {
 	l.addUnverifiedDays(days)
 }
 
-// addLostRefunds follows the loss of the disk that had the entries behind the gaps of days. A day without lanes needs
-// nothing here: until it is proven, the days of its window are not.
-func (e *engine) addLostRefunds(days daySet) {
-	for day := range days.iterateDays {
-		if e.hasLanes(day) {
-			e.addPossibleRefund(day, days)
-		}
-	}
-	e.addClearedRefunds(days)
-}
-
-// addDamagedRefunds follows damage to the entries behind the gaps of days.
-func (e *engine) addDamagedRefunds(days daySet) {
-	for day := range days.iterateDays {
+// addLostRefunds follows the loss of the entries behind the gaps of days. Those of refundDays may have been refunds.
+func (e *engine) addLostRefunds(days, refundDays daySet) {
+	for day := range refundDays.iterateDays {
 		e.addPossibleRefund(day, days)
 	}
-	e.addClearedRefunds(days)
-}
-
-// addClearedRefunds stands for a lost rejectedList.ClearedRefundDays, which is within gapDays.
-func (e *engine) addClearedRefunds(gapDays daySet) {
-	clearedDays := slices.Clone(e.builder.gaps[wire.Gap_CLEARED])
-	for _, inherited := range e.state.Lanes.Inherited {
-		clearedDays.addAll(inherited.Cleared)
-	}
-	for day := range clearedDays.iterateDays {
-		e.addPossibleRefund(day, gapDays)
+	for day := range e.builder.gaps[wire.Gap_CLEARED].iterateDays { // It stands for a lost ClearedRefundDays.
+		e.addPossibleRefund(day, days)
 	}
 }
 
@@ -148,7 +128,7 @@ func (e *engine) addClearedRefunds(gapDays daySet) {
 func (e *engine) listPossibleSaleDays(day cell.Day) daySet {
 	_, dayEnd := e.store.Calendar.GetDayBounds(day)
 	lastDay := e.getDay(dayEnd.Add(link.MaxRefundLead).Unix() - 1)
-	return daySet{{First: day - cell.Day(e.getWindowDaysOn(day)) - 1, Last: lastDay}}
+	return daySet{{First: day - cell.Day(e.catalog.CorrectionWindowDays) - 1, Last: lastDay}}
 }
 
 // addPossibleRefund makes the gapDays that a lost refund of day can revise wait for the control totals of day, since

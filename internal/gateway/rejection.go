@@ -72,10 +72,6 @@ func (e *engine) saveRejection(
 		return false
 	}
 	entry := e.buildEntry(line, rejected, arrived)
-	isReplayed := arrived.isFromLane || resubmitted != nil && resubmitted.HidesNoAmount && !arrived.isResubmitted
-	if isReplayed && entry.isWaitingVoid() && e.wasVoidSettled(entry.Day) {
-		entry.HidesNoAmount = true
-	}
 	if rejected.conflictTime != 0 {
 		e.rejected.addMalformedConflict(conflictTime{link.HashID(line.ID), rejected.conflictTime, arrived.now.Unix()})
 	}
@@ -84,11 +80,6 @@ func (e *engine) saveRejection(
 		e.rejected.updateEntry(*resubmitted, entry, e.catalog.CorrectionWindowDays)
 	case rejected.isOfDeletedDay && arrived.isHistory:
 		e.rejected.addResentID(e.getDay(line.Time.Unix()), line.ID, e.state.Deleted[e.getDay(line.Time.Unix())].IDSum)
-	case e.wasResolved(&entry):
-		return false
-	case entry.isVoidableConflict() && e.wasSettled(line, arrived):
-		e.rejected.addMalformedConflict(entry.getConflictTime()) // A later void can still mean it.
-		return false
 	default:
 		e.rejected.addEntry(entry, e.catalog.CorrectionWindowDays)
 	}
@@ -146,7 +137,6 @@ func (e *engine) buildEntry(line *pos.Line, rejected *Rejection, arrived *arriva
 	if arrived.isFromRelay && (line.Err != nil || rejected.isMisdated) { // Any other verdict depends on the order.
 		entry.ConfirmedAt = time.Unix(arrived.confirmation.Time, 0).UTC()
 	}
-	e.limitPossibleDays(&entry)
 	return entry
 }
 
@@ -274,8 +264,8 @@ type ResubmitOptions struct {
 }
 
 // Resubmit records rejected transactions again. Those that are saved leave the rejected list. In the report, a
-// rejection's line is its entry's sequence. It returns ErrMarkNotCopied until the mark of their days would outlast
-// this disk.
+// rejection's line is its entry's sequence. It returns ErrMarkNotCopied until the announcement of their days would
+// outlast this disk.
 func (g *Gateway) Resubmit(options ResubmitOptions) (IngestReport, error) {
 	resubmitted, isCopied := &batch{}, true
 	_, err := g.updateState(func(e *engine) error {
@@ -284,7 +274,7 @@ func (g *Gateway) Resubmit(options ResubmitOptions) (IngestReport, error) {
 			return err
 		}
 		resubmitted = selected
-		isCopied, err = e.markResubmitted(resubmitted)
+		_, isCopied, err = e.announceNewLines(resubmitted.lines)
 		if err != nil || !isCopied {
 			return err
 		}

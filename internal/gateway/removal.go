@@ -206,7 +206,6 @@ func (e *engine) applyRemoval(plan *removalPlan) error {
 	if err := e.links.UpdateLinks(linkedIDs, e.clock.readTime().now); err != nil {
 		return err
 	}
-	e.markOutsideLanes(plan.days) // A replay brings the transactions back.
 	options := privacy.RunOptions{CloseDays: slices.Collect(plan.days.iterateDays)}
 	for _, day := range slices.Sorted(maps.Keys(plan.sales)) {
 		options.Removals = append(options.Removals, *plan.sales[day])

@@ -218,10 +218,16 @@ func TestRemovedTransactionCanBeSentAgain(t *testing.T) {
 	s.requireNetByDay(map[int]int64{0: 2000, 1: 6000})
 }
 
-func TestTakeoverKeepsARemoval(t *testing.T) {
+func TestTakeoverKeepsARemoval(t *testing.T) { checkRemovalAtASuccessor(t, true) }
+
+func TestReplayKeepsARemoval(t *testing.T) {
 	if knownbug.ExpectFailure(t, `day 1 has the footfall \d+, the gaps "[^"]*control_total_mismatch 1..1`) {
 		return
 	}
+	checkRemovalAtASuccessor(t, false)
+}
+
+func checkRemovalAtASuccessor(t *testing.T, hasCopy bool) {
 	s := newWatchingStore(t)
 	s.tradeInBothLanes(oneDay + 9*time.Hour)
 	s.sendThrough(s.a, repeatExport(s.a.lines[20:], -time.Hour)...)
@@ -230,7 +236,7 @@ func TestTakeoverKeepsARemoval(t *testing.T) {
 	_, err := s.RemoveTransactions(repeatOfDay1)
 	s.requireNoError(err)
 	s.syncAsNewProcess()
-	s.takeOverAt(3*oneDay + 8*time.Hour)
+	s.replaceAt(3*oneDay+8*time.Hour, hasCopy)
 	s.closeAsRelay(2, 0)
 	s.closeAsRelay(1, 40)
 	s.requireExactSales(1, 40)

@@ -69,16 +69,16 @@ func (e *engine) isConfirmationClaimed(arrived *arrival) bool {
 
 // noteChangedVerdict follows the saving of added. If a gateway may have rejected it before, its day and that of a
 // return's sale are unverified. noteUnrepeatableRejection marks the day of each such rejection. A gateway of 0.5.0
-// marked none, and can have judged each line with an estimated confirmation. The cells of a settled day show that.
+// marked none, and can have judged each line with an estimated confirmation.
 func (e *engine) noteChangedVerdict(member *batch, added *link.Record, arrived *arrival) {
-	mayBeRejected := arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived) && e.hasOutsideSource(added.Day) ||
-		arrived.confirmation.IsEstimate && !e.state.Lanes.SettledDays.contains(added.Day)
+	mayBeRejected := arrived.confirmation.IsEstimate ||
+		arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived) && e.listOutsideDays().contains(added.Day)
 	_, mayBeConflict := e.matchRepeatedConflict(added, arrived)
 	if !mayBeRejected && !mayBeConflict {
 		return
 	}
-	member.lane.doubts.Unacked.add(added.Day, added.Day)
+	member.lane.changedDays.add(added.Day, added.Day)
 	if added.Kind == link.KindReturn && added.SaleDay != 0 {
-		member.lane.doubts.Unacked.add(added.SaleDay, added.SaleDay)
+		member.lane.changedDays.add(added.SaleDay, added.SaleDay)
 	}
 }

@@ -135,7 +135,7 @@ func TestRepeatedDeliveryAppliesNoResolvedVoid(t *testing.T) {
 }
 
 func TestTakeoverAppliesNoResolvedVoidUnflagged(t *testing.T) {
-	runAfterResolvedVoid(t, func(s *laneStore) { s.takeOverAt(4*oneDay + 12*time.Hour) })
+	runAfterResolvedVoid(t, func(s *laneStore) { s.recoverAt(4*oneDay + 12*time.Hour) })
 }
 
 func TestResolvedVoidIsAppliedOnPurposeAndIsNoGapWithoutItsOriginal(t *testing.T) {
@@ -145,8 +145,9 @@ func TestResolvedVoidIsAppliedOnPurposeAndIsNoGapWithoutItsOriginal(t *testing.T
 		s.relayTransactions(s.a, s.a, conflictSaleTime, void)
 		s.resolveRejections(void.ID)
 		s.tradeAndSync(4, 4)
-		s.takeOverAt(4*oneDay + 12*time.Hour)
+		s.recoverAt(4*oneDay + 12*time.Hour)
 		s.tradeAndSync(5, 6)
+		s.closeWithRecordedCounts(4, 4)
 		s.requireGaps("")
 		if !isResubmitted {
 			s.relayTransactions(s.a, s.a, 6*oneDay+10*time.Hour, void)

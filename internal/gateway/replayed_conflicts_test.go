@@ -7,12 +7,18 @@ import (
 	"github.com/storesum/storesum/internal/knownbug"
 )
 
-// Lane "a" reuses an id of lane "b", and enters that sale again. The successor has lane "a" first, so it saves the
-// conflict and rejects the id's owner.
+func TestTakeoverAfterAConflictCountsNoSaleTwice(t *testing.T) { checkConflictAtASuccessor(t, true) }
+
 func TestReplayOfAConflictBeforeItsOwnerCountsNoSaleTwice(t *testing.T) {
 	if knownbug.ExpectFailure(t, `the store has 13500 cents`) {
 		return
 	}
+	checkConflictAtASuccessor(t, false)
+}
+
+// Lane "a" reuses an id of lane "b", and enters that sale again. The successor has lane "a" first, so it saves the
+// conflict and rejects the id's owner.
+func checkConflictAtASuccessor(t *testing.T, hasCopy bool) {
 	const saleTime = 2*oneDay + 11*time.Hour
 	s := newSyncedLaneStore(t)
 	s.sendThrough(s.b, newSales("reused", 1, oneDay+10*time.Hour)...)
@@ -20,7 +26,7 @@ func TestReplayOfAConflictBeforeItsOwnerCountsNoSaleTwice(t *testing.T) {
 	s.reportUntil(saleTime, s.a, s.b)
 	s.sendThrough(s.a, newSale("reused-0", saleTime, 700), newSale("entered", saleTime, 700))
 	s.syncAsNewProcess()
-	s.takeOverAt(saleTime + time.Minute)
+	s.replaceAt(saleTime+time.Minute, hasCopy)
 	s.reportUntil(4*oneDay, s.a, s.b)
 	s.settle()
 	if !s.isFlagged(2) {

@@ -1,15 +1,58 @@
 package gateway
 
-// An operator who resolves a rejected line has usually entered it again under another id. A replay has another catalog
-// and another order, and would save both. So the resolution is a shared verdict, and a replay rejects the line again.
-// A wrong verdict loses nothing: the line is in the rejected list, and its day is a gap.
+// An operator who resolves a rejected line has usually entered it again under another id. A relay can deliver it again
+// under another catalog, which would save both. So the resolution is kept, and such a line is rejected again. A wrong
+// verdict loses nothing: the line is in the rejected list, and its day is a gap.
 
 import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/link"
 )
+
+const verdictHashBytes, maxVerdictCount = 6, 256
+
+// verdictKey identifies a line by its day and a keyed hash, which outlasts its raw data.
+type verdictKey struct {
+	Day  cell.Day `json:"day"`
+	Hash uint64   `json:"hash"`
+}
+
+// verdictSet is ascending, and keeps the latest days.
+type verdictSet []verdictKey
+
+func (s verdictSet) findKey(key verdictKey) (index int, found bool) {
+	return slices.BinarySearchFunc(s, key, func(a, b verdictKey) int {
+		return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.Hash, b.Hash))
+	})
+}
+
+func (s verdictSet) contains(key verdictKey) bool {
+	_, found := s.findKey(key)
+	return found
+}
+
+// addKey reports whether s lacked key.
+func (s *verdictSet) addKey(key verdictKey) bool {
+	index, found := s.findKey(key)
+	if !found {
+		*s = slices.Insert(*s, index, key)
+		*s = (*s)[max(len(*s)-maxVerdictCount, 0):]
+	}
+	return !found
+}
+
+func (s *session) newVerdictKey(kind, id string, unixTime int64) verdictKey {
+	mac := hmac.New(sha256.New, s.verdictSecret)
+	mac.Write(fmt.Append(nil, "storesum verdict ", kind, " ", unixTime, " ", id))
+	return verdictKey{s.getDay(unixTime), binary.BigEndian.Uint64(mac.Sum(nil)) >> (64 - 8*verdictHashBytes)}
+}
 
 // resolvedVoidCode stands in a key for the code of a void that waited for its original.
 const resolvedVoidCode = "waiting"
@@ -36,7 +79,7 @@ func (s *session) getWithdrawalKey(id string, day cell.Day) verdictKey {
 func (e *engine) noteResolvedLine(entry *RejectedEntry) error {
 	if entry.isWaitingVoid() && len(e.store.Lanes) > 0 {
 		key := e.getResolvedKey(resolvedVoidCode, entry.ID, entry.Transaction.Time.Unix())
-		e.needsCheckpoint = e.state.Lanes.Verdicts.ResolvedLines.addKeys(key) || e.needsCheckpoint
+		e.needsCheckpoint = e.state.Lanes.Verdicts.ResolvedLines.addKey(key) || e.needsCheckpoint
 	}
 	if entry.ID == "" || entry.isAnyVoid() || entry.Code == CodeReported || entry.Code == CodeNoLane {
 		return nil
@@ -49,11 +92,11 @@ func (e *engine) noteResolvedLine(entry *RejectedEntry) error {
 		}
 		key, isMatch = e.getResolvedKey(code, entry.ID, unixTime), func(r *link.Record) bool { return r.Time == unixTime }
 	}
-	if !e.hasOutsideSource(key.Day) {
+	if !e.listOutsideDays().contains(key.Day) {
 		return nil
 	}
 	owners, err := e.links.ListOwners(entry.ID)
-	if err == nil && !slices.ContainsFunc(owners, isMatch) && e.state.Lanes.Verdicts.ResolvedLines.addKeys(key) {
+	if err == nil && !slices.ContainsFunc(owners, isMatch) && e.state.Lanes.Verdicts.ResolvedLines.addKey(key) {
 		e.needsCheckpoint = true
 	}
 	return err
@@ -63,7 +106,8 @@ func (e *engine) noteResolvedLine(entry *RejectedEntry) error {
 // line is deliberate, and withdraws the verdict.
 func (e *engine) checkResolvedLine(added *link.Record, arrived *arrival) *Rejection {
 	resolved := &e.state.Lanes.Verdicts.ResolvedLines
-	if later := resolved.selectSince(added.Day); len(later) == 0 || later[0].Day != added.Day {
+	if index, _ := resolved.findKey(verdictKey{Day: added.Day}); index == len(*resolved) ||
+		(*resolved)[index].Day != added.Day {
 		return nil
 	}
 	id, code := e.trimReuseSuffix(added), CodeInvalid
@@ -73,7 +117,7 @@ func (e *engine) checkResolvedLine(added *link.Record, arrived *arrival) *Reject
 		case arrived.mayBeRepeated() && e.isConfirmationClaimed(arrived): // wasDelivered makes it a duplicate.
 			return newRejection(code, "void %q was rejected before, and an operator has resolved it", id)
 		case !mayBeRepeated && !isRetry:
-			e.needsCheckpoint = resolved.addKeys(e.getWithdrawalKey(id, added.Day)) || e.needsCheckpoint
+			e.needsCheckpoint = resolved.addKey(e.getWithdrawalKey(id, added.Day)) || e.needsCheckpoint
 		}
 		return nil
 	}
@@ -88,12 +132,12 @@ func (e *engine) checkResolvedLine(added *link.Record, arrived *arrival) *Reject
 		return newRejection(code, "id %q of %s was rejected before, and an operator has resolved it; "+
 			"resolve it again, or resubmit it if it was not entered under another id", id, added.Day)
 	}
-	e.needsCheckpoint = resolved.addKeys(withdrawal) || e.needsCheckpoint
+	e.needsCheckpoint = resolved.addKey(withdrawal) || e.needsCheckpoint
 	return nil
 }
 
 // checkResolvedVoid rejects void, which would take effect on original, if an operator has resolved it while it waited.
-// Until it has an original it only waits again, so a takeover makes no gap of it.
+// Until it has an original it only waits again, so a replay makes no gap of it.
 func (e *engine) checkResolvedVoid(void, original *link.Record) error {
 	resolved, id := e.state.Lanes.Verdicts.ResolvedLines, e.trimReuseSuffix(void)
 	if len(resolved) == 0 || !resolved.contains(e.getResolvedKey(resolvedVoidCode, id, void.Time)) ||

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
@@ -18,8 +17,8 @@ func TestEachSuccessorKeepsTheOwnLinesOfAVoidOfADeletedSale(t *testing.T) {
 		s.tradeDays(0, 9)
 		s.sendThrough(s.a, newVoidWithLines("void", saleID, 9*oneDay+10*time.Hour, 70))
 		s.tradeDays(10, 11)
-		s.requireSameRefundsAfterTakeover(s.config.Catalog, 11)
-		s.requireSameRefundsAfterTakeover(s.config.Catalog, 13)
+		s.requireSameRefundsAfterTakeover(11)
+		s.requireSameRefundsAfterTakeover(13)
 		s.requireGaps("")
 		s.requireUnverifiedDays("")
 	}
@@ -34,29 +33,14 @@ func TestVoidThatOvertakesASaleBesideADeletionTakesEffect(t *testing.T) {
 	s.reportUntil(5*oneDay+13*time.Hour, s.a, s.b)
 	s.requireDeleted("a33h0m0s-0")
 	s.sendThrough(s.a, newVoid("void", "late", 5*oneDay+13*time.Hour))
-	if count := len(s.engine.state.Lanes.Verdicts.DeletedOriginals); count != 1 {
-		t.Fatalf("the void has left %d verdicts, expected 1", count)
-	}
 	s.sendThrough(s.b, newSale("late", oneDay+20*time.Hour, 700))
 	for _, hasTakeover := range []bool{false, true} {
 		if hasTakeover {
-			s.takeOverAt(5*oneDay + 14*time.Hour)
+			s.recoverAt(5*oneDay + 14*time.Hour)
 		}
 		if cents := s.getRecorded().RefundCents; cents != 700 {
 			t.Errorf("hasTakeover=%t: the refunds are %d cents, expected 700", hasTakeover, cents)
 		}
-	}
-}
-
-func TestVoidsOfUnknownIDsDisplaceNoOtherVerdict(t *testing.T) {
-	var all sharedVerdicts
-	for index := range uint64(maxVerdictCount) {
-		all.DeletedOriginals.addKeys(verdictKey{cell.Day(20_000), index})
-	}
-	all.RefundedVoids = all.DeletedOriginals[:150]
-	decoded, err := decodeVerdicts(all.encodeVerdicts(2000))
-	if err != nil || len(decoded.RefundedVoids) != 150 || len(decoded.DeletedOriginals) == 0 {
-		t.Errorf("the verdicts decode to %v, %v; expected 150 refunded voids and some of the others", decoded, err)
 	}
 }
 
@@ -86,7 +70,7 @@ func TestReplaySavesAResolvedLineThatWasSentAgain(t *testing.T) {
 		t.Fatalf("the report is %+v, expected the sale to be accepted", report)
 	}
 	s.tradeDays(3, 3)
-	s.takeOverAt(3*oneDay + 12*time.Hour)
+	s.recoverAt(3*oneDay + 12*time.Hour)
 	if result := s.closeWithTotals(2, 4500, 0, 41); result.HasMismatch {
 		t.Errorf("the tills' totals differ by %v, expected no difference", result.Differences)
 	}

@@ -28,7 +28,7 @@ func (s *session) trimReuseSuffix(r *link.Record) string {
 
 // mayBeSameTransaction reports whether r and a transaction at instant with its id can be an error and its correction.
 func (e *engine) mayBeSameTransaction(r *link.Record, instant time.Time) bool {
-	return instant.Sub(time.Unix(r.Time, 0)).Abs() <= e.getWindowAt(max(r.Time, instant.Unix()))+maxFutureTime
+	return instant.Sub(time.Unix(r.Time, 0)).Abs() <= e.getWindow()+maxFutureTime
 }
 
 // findReuseSuffix returns the suffix for transaction, whose id is taken, or "" if it is a conflict. It also is one if
@@ -82,8 +82,7 @@ func (e *engine) checkDistantOriginal(void *link.Record, arrived *arrival) error
 		return nil
 	}
 	original, err := e.links.FindOriginal(void.OriginalID)
-	if original == nil || original.Time > void.Time || e.mayBeSameTransaction(original, time.Unix(void.Time, 0)) ||
-		e.wasOriginalDeleted(void, original) {
+	if original == nil || original.Time > void.Time || e.mayBeSameTransaction(original, time.Unix(void.Time, 0)) {
 		return err
 	}
 	rejected := newRejection(CodeInvalid, "original_id %q of the void is a transaction of %s, before the correction "+

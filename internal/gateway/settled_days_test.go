@@ -18,8 +18,7 @@ func TestReplayThatDiffersFromASettledDayFlagsItAndMovesNoRefund(t *testing.T) {
 	s.editWindow(7)
 	s.tradeDays(14, 14)
 	for _, lastDay := range []time.Duration{14, 16} {
-		s.discardDoubts()
-		s.requireSameRefundsAfterTakeover(s.config.Catalog, lastDay)
+		s.requireSameRefundsAfterLoss(s.config.Catalog, lastDay)
 		if days := s.GetStatus().Unverified; len(days) == 0 || days[0].First != getTestDay(2) {
 			t.Fatalf("after day %d the unverified days are %v, expected day 2 first", lastDay, days)
 		}
@@ -37,12 +36,12 @@ func TestVoidOfASaleOnTheDayBeforeTheReplayKeepsItsRefund(t *testing.T) {
 	if refunds := s.listCentralRefunds(20); refunds[6][1] != 1200 {
 		t.Fatalf("the refunds by day are %v, expected 1200 cents paid on day 6", refunds)
 	}
-	s.requireSameRefundsAfterTakeover(s.config.Catalog, 20)
+	s.requireSameRefundsAfterTakeover(20)
 	s.requireUnverifiedDays("")
 }
 
-// takeOverAfterResolvedRejection has a sale of 500 cents on day 2, which edit has rejected and a new id has replaced.
-func takeOverAfterResolvedRejection(t *testing.T, edit func(*chain.Catalog), hasVerdicts bool) *laneStore {
+// replaceAfterResolvedRejection has a sale of 500 cents on day 2, which edit has rejected and a new id has replaced.
+func replaceAfterResolvedRejection(t *testing.T, edit func(*chain.Catalog), hasCopy bool) *laneStore {
 	s := newLaneStoreWithWindow(t, 4)
 	s.tradeDays(0, 2)
 	correct, sale := s.config.Catalog, newSale("rejected", 2*oneDay+10*time.Hour, 500)
@@ -56,10 +55,7 @@ func takeOverAfterResolvedRejection(t *testing.T, edit func(*chain.Catalog), has
 	s.tradeDays(3, 3)
 	s.requireGaps("")
 	s.requireUnverifiedDays("")
-	if !hasVerdicts {
-		s.discardDoubts()
-	}
-	s.takeOverAt(3*oneDay + 12*time.Hour)
+	s.replaceAt(3*oneDay+12*time.Hour, hasCopy)
 	s.tradeDays(4, 5)
 	return s
 }
@@ -72,13 +68,13 @@ func TestTakeoverFlagsTheDayOfAResolvedRejection(t *testing.T) {
 	for name, edit := range map[string]func(*chain.Catalog){
 		"closed": closeAfterDay1, "currency": setOtherCurrency,
 	} {
-		t.Run(name, func(t *testing.T) { takeOverAfterResolvedRejection(t, edit, false).requireUnverifiedDays("0..2") })
+		t.Run(name, func(t *testing.T) { replaceAfterResolvedRejection(t, edit, false).requireUnverifiedDays("0..3") })
 	}
 }
 
 func TestTotalsVerifyTheDayOfAResolvedRejectionAfterATakeover(t *testing.T) {
 	for _, edit := range []func(*chain.Catalog){closeAfterDay1, setOtherCurrency} {
-		s := takeOverAfterResolvedRejection(t, edit, true)
+		s := replaceAfterResolvedRejection(t, edit, true)
 		if result := s.closeWithTotals(2, 4500, 0, 41); result.HasMismatch {
 			t.Errorf("the tills' totals differ by %v, expected no difference", result.Differences)
 		}
@@ -104,9 +100,8 @@ func TestOtherLanesDoNotProveTheSalesOfAnUnexpectedLane(t *testing.T) {
 			if isReleased { // Too few shoppers keep the sale withheld.
 				s.reportUntil(2*oneDay+13*time.Hour, s.a, s.b)
 				s.syncCentral()
-				s.discardDoubts()
 			}
-			s.takeOverAt(2*oneDay + 14*time.Hour)
+			s.recoverAt(2*oneDay + 14*time.Hour)
 			s.reportUntil(3*oneDay-time.Minute, s.a, s.b)
 			s.requireUnverifiedDays("0..2")
 		}
@@ -151,9 +146,10 @@ func TestTakeoverKeepsASilenceWhoseReferenceDaysAreNotReplayed(t *testing.T) {
 		tradeDay(day)
 	}
 	s.requireGaps("no_transactions 9..9")
-	s.takeOverAt(25*oneDay + 20*time.Hour)
+	s.recoverAt(25*oneDay + 20*time.Hour)
 	tradeDay(26)
 	tradeDay(27)
+	s.closeWithRecordedCounts(25, 25)
 	s.requireGaps("no_transactions 9..9")
 }
 
@@ -164,9 +160,10 @@ func TestTotalsOfASalesDayEndNoGapOfALostReportedReturn(t *testing.T) {
 	s.requireNoError(err)
 	s.tradeDays(4, 4)
 	s.requireGaps("rejected_transactions 1..1, rejected_transactions 3..3")
-	s.takeOverAt(4*oneDay + 12*time.Hour)
+	s.recoverAt(4*oneDay + 12*time.Hour)
 	s.closeWithTotals(1, 4000, 0, 40)
 	s.tradeDays(5, 5)
+	s.closeWithCount(4, 40)
 	s.requireGaps("rejected_transactions 1..1, rejected_transactions 3..3")
 	s.sendThrough(s.a, newReturn("return", "a33h0m0s-0", 3*oneDay+10*time.Hour, 100))
 	s.closeWithTotals(3, 4000, 100, 40)
@@ -175,30 +172,33 @@ func TestTotalsOfASalesDayEndNoGapOfALostReportedReturn(t *testing.T) {
 	s.requireGaps("")
 }
 
+func TestTotalsEndTheGapOfARejectionBeforeAClearedOneAfterATakeover(t *testing.T) {
+	checkRejectionBeforeAClearedOne(t, true)
+}
+
 // Both rejected lines are sales, but the successor has only their days.
 // See journal/bugs/clearing-leaves-an-earlier-rejection-a-gap.md.
 func TestTotalsEndTheGapOfALostRejectionBeforeAClearedOne(t *testing.T) {
-	if knownbug.ExpectFailure(t, `hasTakeover=true: the gaps are "rejected_transactions 1..1, cleared 3..3"`) {
+	if knownbug.ExpectFailure(t, `gaps are "rejected_transactions 1..1, cleared 3..3"`) {
 		return
 	}
-	for _, hasTakeover := range []bool{false, true} {
-		s := newLaneStoreWithWindow(t, 4)
-		s.tradeDays(0, 3)
-		_, err := s.ReportRejections([]RejectedReceipt{{ID: "first", Day: getTestDay(1)}, {ID: "second", Day: getTestDay(3)}})
-		s.requireNoError(err)
-		s.tradeDays(4, 4)
-		if hasTakeover {
-			s.takeOverAt(4*oneDay + 12*time.Hour)
-		}
-		s.sendThrough(s.a, newSale("first", oneDay+10*time.Hour, 100))
-		s.closeWithRecordedCounts(1, 1)
-		_, err = s.ClearGaps(getTestDay(3), getTestDay(3))
-		s.requireNoError(err)
-		s.tradeDays(5, 6)
-		if gaps := s.formatGaps(); gaps != "cleared 3..3" {
-			t.Errorf("hasTakeover=%t: the gaps are %q, expected only the cleared day", hasTakeover, gaps)
-		}
-	}
+	checkRejectionBeforeAClearedOne(t, false)
+}
+
+func checkRejectionBeforeAClearedOne(t *testing.T, hasCopy bool) {
+	s := newLaneStoreWithWindow(t, 4)
+	s.tradeDays(0, 3)
+	_, err := s.ReportRejections([]RejectedReceipt{{ID: "first", Day: getTestDay(1)}, {ID: "second", Day: getTestDay(3)}})
+	s.requireNoError(err)
+	s.tradeDays(4, 4)
+	s.replaceAt(4*oneDay+12*time.Hour, hasCopy)
+	s.sendThrough(s.a, newSale("first", oneDay+10*time.Hour, 100))
+	s.closeWithRecordedCounts(1, 1)
+	_, err = s.ClearGaps(getTestDay(3), getTestDay(3))
+	s.requireNoError(err)
+	s.tradeDays(5, 6)
+	s.closeWithRecordedCounts(4, 4)
+	s.requireGaps("cleared 3..3")
 }
 
 func TestReplayedVoidIsNoGapBesideAnOriginalThatWasDeleted(t *testing.T) {
@@ -210,7 +210,7 @@ func TestReplayedVoidIsNoGapBesideAnOriginalThatWasDeleted(t *testing.T) {
 			s.sendThrough(s.a, newVoid("void", saleID, 8*oneDay+10*time.Hour))
 			s.tradeDays(9, 15)
 			s.requireGaps("")
-			s.replaceDisk(nil)
+			s.takeOver()
 			if replaysFirst {
 				s.sendHeartbeats()
 			}
@@ -227,13 +227,10 @@ func TestTakeoverAppliesNoVoidThatHadLackedItsDeletedSale(t *testing.T) {
 }
 
 func TestReplayWithoutVerdictsAppliesNoVoidOfADeletedSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds by day are map\[1970-01-06:\[1200 1200\]\], expected map\[\]`) {
-		return
-	}
 	checkVoidsOfDeletedSales(t, false)
 }
 
-func checkVoidsOfDeletedSales(t *testing.T, hasVerdicts bool) {
+func checkVoidsOfDeletedSales(t *testing.T, hasCopy bool) {
 	t.Helper()
 	s := newLaneStoreWithWindow(t, 4)
 	s.tradeDays(0, 1)
@@ -243,10 +240,11 @@ func checkVoidsOfDeletedSales(t *testing.T, hasVerdicts bool) {
 	s.sendRefunds(oneDay+9*time.Hour, 5, true)
 	s.tradeDays(6, 7)
 	s.requireGaps("")
-	if !hasVerdicts {
-		s.discardDoubts()
+	if hasCopy {
+		s.requireSameRefundsAfterTakeover(7)
+	} else {
+		s.requireSameRefundsAfterLoss(s.config.Catalog, 7)
 	}
-	s.requireSameRefundsAfterTakeover(s.config.Catalog, 7)
 }
 
 func TestReplayedVoidOfADeletedSaleIsNoGapOfAnUnsettledDay(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -164,9 +163,6 @@ func BenchmarkFindSilentDaysInThreeYears(b *testing.B) {
 }
 
 func TestLateUploadEndsAnAdoptedSilenceOnlyIfItFillsIt(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "no_transactions 9\.\.9", expected ""`) {
-		return
-	}
 	const outageDay = 9
 	for name, outage := range map[string][2]time.Duration{"unaligned": {625, 695}, "first hours": {540, 660}} {
 		t.Run(name, func(t *testing.T) {
@@ -245,7 +241,7 @@ func TestTakeoverKeepsTheSilenceOfAnHourOfReturns(t *testing.T) {
 	if gaps := s.formatGaps(); gaps != "no_transactions 9..9" {
 		t.Fatalf("the gaps before the takeover are %q, expected the silence of day 9", gaps)
 	}
-	s.takeOverAt(outageDay*oneDay + 20*time.Hour)
+	s.recoverAt(outageDay*oneDay + 20*time.Hour)
 	tradeDay(10)
 	tradeDay(11)
 	if !s.isFlagged(outageDay) {

@@ -6,7 +6,7 @@ import (
 	"github.com/storesum/storesum/internal/txlog"
 )
 
-const stateVersion = 10
+const stateVersion = 11
 
 // checkpointState is the part of a checkpoint that the transactions after it bring up to date.
 type checkpointState struct {

@@ -107,13 +107,13 @@ func (e *engine) continueFromCentral(central *wire.Summary, absent absentDays) e
 	// The totals behind an adopted mismatch are lost, so the agreement of one other field must not end its gap.
 	suspectDays.addAll(newSummaryBuilder(central).gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])
 	e.builder.addGaps(central.Gaps)
-	e.adoptMismatches(central)
 	silentDays := newSummaryBuilder(central).gaps[wire.Gap_NO_TRANSACTIONS]
 	e.state.AdoptedSilentDays.addAll(silentDays)
 	e.state.ExplainedDays.removeAll(silentDays)
 	e.builder.adoptedConflict = central.AdoptedConflict
-	e.rejected.addEvictedDays(newSummaryBuilder(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
-	e.addLostRefunds(newSummaryBuilder(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
+	rejectedDays := newSummaryBuilder(central).gaps[wire.Gap_REJECTED_TRANSACTIONS]
+	e.rejected.addEvictedDays(rejectedDays)
+	e.addLostRefunds(rejectedDays, e.filterLaneDays(rejectedDays)) // A journal's replay brings a refused void again.
 	e.logger.Warn("this disk is older than the central state; for the days listed as gaps, replay the tills' journals "+
 		"and send their control totals",
 		"central_version", central.Version, "days", suspectDays)

@@ -16,8 +16,8 @@ import (
 type voidedDay struct {
 	refundedCents                  []int64
 	cancellationCount, returnCount int
-	// lacksVerdicts is set if the outboxes have not saved the booking of the voids.
-	hasNewReturn, lacksVerdicts bool
+	// lacksCopy is set if the outboxes have not saved the booking of the voids.
+	hasNewReturn, lacksCopy bool
 }
 
 func TestTakeoverKeepsADayWithRefundedVoidsExact(t *testing.T) {
@@ -29,7 +29,7 @@ func TestTakeoverKeepsADayWithRefundedVoidsExact(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireExactTakeover(t, day)
-			day.lacksVerdicts = true
+			day.lacksCopy = true
 			requireExactTakeover(t, day)
 		})
 	}
@@ -75,12 +75,10 @@ func requireExactTakeover(t *testing.T, day voidedDay) {
 		s.b.lines = append(s.b.lines, newReturn("new", "", voidedSaleTime, 40))
 		expected.Add(sumTransactions(s.b.lines[len(s.b.lines)-1:]))
 	}
-	if day.lacksVerdicts {
-		s.discardDoubts()
-	}
 
-	s.takeOverAt(2*oneDay + 12*time.Hour)
+	s.replaceAt(2*oneDay+12*time.Hour, !day.lacksCopy)
 	s.reportUntil(3*oneDay+9*time.Hour, s.a, s.b)
+	s.closeAfterLoss()
 	s.settle()
 	s.syncAsNewProcess()
 	if actual := s.sumCentral(cell.ViewPartition); actual != expected {
@@ -101,13 +99,13 @@ func TestTakeoverKeepsAnUndatedLineOffVerifiedDays(t *testing.T) {
 		s.syncAsNewProcess()
 		s.requireGaps("rejected_transactions 2..2")
 
-		s.replaceDisk(nil)
+		s.takeOver()
 		if !isOnline {
 			s.sendHeartbeats()
 		}
 		s.syncAsNewProcess()
 		s.reportUntil(3*oneDay+9*time.Hour, s.a, s.b)
-		s.requireGaps("gateway_replaced 2..2, rejected_transactions 2..2")
+		s.requireGaps("rejected_transactions 2..2")
 		s.closeWithCounts(journal, 2, 2)
 		if s.isFlagged(0) || s.isFlagged(1) {
 			t.Errorf("isOnline=%t: a verified day is flagged; the gaps are %q", isOnline, s.formatGaps())

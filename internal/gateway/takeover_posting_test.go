@@ -21,7 +21,8 @@ func TestTakeoverAfterTradingPostsNoBusyHourLate(t *testing.T) {
 	// The lost gateway never had this hour of 30 buyers, nor the void of a sale in its reserve.
 	s.b.lines = slices.Concat(s.b.lines, newSales("busy", 30, oneDay+14*time.Hour))
 	s.b.lines = append(s.b.lines, newVoid("void", "last-0", oneDay+15*time.Hour))
-	s.takeOverAt(oneDay + 20*time.Hour)
+	s.recoverAt(oneDay + 20*time.Hour)
+	s.closeAfterLoss()
 	s.reportUntil(2*oneDay+9*time.Hour, s.a, s.b)
 	s.syncAsNewProcess()
 	if cents := s.sumCentralDay(1)[cell.SalesCents]; cents != 12100 {
@@ -43,7 +44,8 @@ func TestCorrectionLeavesAloneOnlyWithEnoughUnreleasedBuyers(t *testing.T) {
 			late[buyerCount+index].Shopper = ""
 		}
 		s.b.lines = append(s.b.lines, late...)
-		s.takeOverAt(oneDay + 20*time.Hour)
+		s.recoverAt(oneDay + 20*time.Hour)
+		s.closeAfterLoss()
 		s.reportUntil(2*oneDay+9*time.Hour, s.a, s.b)
 		s.syncAsNewProcess()
 		if cents := s.sumCentralDay(1)[cell.SalesCents]; cents != expectedCents {

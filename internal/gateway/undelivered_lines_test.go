@@ -52,7 +52,7 @@ func TestFirstDeliveryOfADeletedDayIsAGap(t *testing.T) {
 func TestFirstDeliveryOfADeletedDayIsAGapAfterATakeover(t *testing.T) {
 	s, early := newStoreWithEarlyLane(t, 30)
 	s.confirmInRelay(early, early, earlySaleTime+time.Hour, newSales("early", 15, earlySaleTime)...)
-	s.takeOverAt(3*oneDay + 7*time.Hour)
+	s.recoverAt(3*oneDay + 7*time.Hour)
 	s.tradeAndSync(3, 12)
 	s.sendThrough(early)
 	s.requireEarlyDayGap(true)

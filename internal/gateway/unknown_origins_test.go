@@ -93,9 +93,6 @@ func TestReturnOfAnotherStoresSaleFlagsNoUnmarkedDayOfTheSameTills(t *testing.T)
 }
 
 func TestTakeoverKeepsTheWholeDaysOfEstimatedLinesExact(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1 is flagged`) {
-		return
-	}
 	s := newLaneStoreWithWindow(t, 7)
 	s.tradeDays(0, 3)
 	s.markLinesAsEstimates(s.a, s.b)
@@ -162,9 +159,14 @@ func TestUpgradeFlagsOnlyTheReplayedDaysThatAnOldGatewayHasJudged(t *testing.T) 
 		s := newLaneStoreWithWindow(t, 7)
 		s.tradeDays(0, 3)
 		if c.hasTakeover {
-			s.takeOverAt(3*oneDay + 12*time.Hour)
+			s.recoverAt(3*oneDay + 12*time.Hour)
 		}
 		s.tradeDays(4, 5)
+		if c.hasTakeover { // Until 0.6.0, the lanes proved these days without totals.
+			s.closeWithRecordedCounts(0, 3)
+			clear(s.engine.state.ControlTotals)
+			s.engine.state.VerifiedDays = nil
+		}
 		s.closeWithRecordedCounts(2, 2)
 		s.requireUnverifiedDays("")
 		s.engine.state.Lanes.UnmarkedThrough = getTestDay(c.lastOldDay)

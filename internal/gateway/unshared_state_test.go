@@ -14,17 +14,13 @@ func TestTotalsVerifyTheDayOfAResolvedRejectionWithoutVerdicts(t *testing.T) {
 	if knownbug.ExpectFailure(t, `differ by map\[footfall:-1 sales_cents:-500\]`) {
 		return
 	}
-	s := takeOverAfterResolvedRejection(t, setOtherCurrency, false)
+	s := replaceAfterResolvedRejection(t, setOtherCurrency, false)
 	if result := s.closeWithTotals(2, 4500, 0, 41); result.HasMismatch {
 		t.Errorf("the tills' totals differ by %v, expected no difference", result.Differences)
 	}
 }
 
-// See journal/bugs/takeover-ends-the-gap-of-a-refused-void.md.
 func TestAmountsEndTheGapOfALostReportedReturn(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "rejected_transactions 1..1, rejected_transactions 3..3", expected ""`) {
-		return
-	}
 	s := newLaneStoreWithWindow(t, 4)
 	s.tradeDays(0, 3)
 	_, err := s.ReportRejections([]RejectedReceipt{{ID: "return", Day: getTestDay(3), OriginalID: "a33h0m0s-0"}})

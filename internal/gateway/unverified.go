@@ -44,7 +44,7 @@ func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	e.markDifferingRefunds()
 	days := slices.Clone(e.state.UnverifiedDays)
 	days.removeAll(e.state.VerifiedDays)
-	days.removeAll(e.state.Lanes.CoveredDays.subtract(e.listOutsideDays()).subtract(e.state.Lanes.UnexpectedDays))
+	days.removeAll(e.state.Lanes.CoveredDays.subtract(e.listOutsideDays()))
 	if !slices.Equal(days, e.state.UnverifiedDays) {
 		e.state.UnverifiedDays, e.needsCheckpoint = days, true
 	}

@@ -24,8 +24,8 @@ func TestSilentDaysBeforeTheReplayLackNoLane(t *testing.T) {
 	s.confirmInRelay(s.a, s.a, oneDay+10*time.Hour)
 	s.reportUntil(100*oneDay, s.a, s.b)
 	s.syncAsNewProcess()
-	s.takeOverAt(101 * oneDay)
-	s.requireGaps("no_transactions 2..100")
+	s.recoverAt(101 * oneDay)
+	s.requireGaps("gateway_replaced 99..100, no_transactions 2..100")
 }
 
 func TestRelaysClaimDoesNotExplainTheSilenceOfItsTills(t *testing.T) {
@@ -43,7 +43,8 @@ func TestRelaysClaimDoesNotExplainTheSilenceOfItsTills(t *testing.T) {
 	}
 	s.requireGaps("no_transactions 2..2")
 	s.syncAsNewProcess()
-	s.takeOverAt(4*oneDay + 7*time.Hour)
+	s.recoverAt(4*oneDay + 7*time.Hour)
+	s.closeWithRecordedCounts(3, 3)
 	s.requireGaps("no_transactions 2..2")
 	s.confirmInRelay(s.a, s.a, 4*oneDay+7*time.Hour, newSales("late", 40, 2*oneDay+15*time.Hour)...)
 	trade(4*oneDay + 9*time.Hour)

@@ -13,7 +13,6 @@ import (
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/lane"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 const maxFutureTime = 24 * time.Hour
@@ -42,15 +41,6 @@ type arrival struct {
 	// isFromRelay is set if a relay sends the line with its confirmation. Only a relay's claims show which lines it has
 	// delivered: a till can confirm a line during its sign-off. isCopy is set if another lane has confirmed the line.
 	isFromRelay, isCopy bool
-}
-
-// judgedTime is the time of which the writer of the adopted version had every line that the lanes confirmed.
-type judgedTime struct {
-	// Days is limited by Through, in Unix seconds.
-	Days    daySet `json:"days,omitempty"`
-	Through int64  `json:"through,omitempty"`
-	// RejectedDays still lacked a rejected transaction in that version.
-	RejectedDays daySet `json:"rejected_days,omitempty"`
 }
 
 func (e *engine) newArrival(member *batch, reading clockReading) *arrival {
@@ -143,39 +133,19 @@ func (a *arrival) checkWindow(instant time.Time) *Rejection {
 	return rejected
 }
 
-// noteUnstableVerdict follows the verdict on a line at instant, which is nil if the line is newly saved. Without a
-// confirmation, a later delivery accepts a line that was rejected for its date, and may have been entered again. So no
-// lane proves the day of such a rejection.
-func (e *engine) noteUnstableVerdict(member *batch, instant time.Time, verdict *Rejection, arrived *arrival) {
-	if member.lane == nil || arrived.hasConfirmation() {
-		return
-	}
-	if day := e.getDay(instant.Unix()); verdict != nil && verdict.isMisdated && day >= e.getReplayStart() {
-		member.lane.doubts.Outside.add(day, day)
-	}
-}
-
-// noteAliasVerdict follows line, which repeats saved. If that sale has another id, only a refund can have shown them to
-// be one, and a replay can bring line before either. So no lane proves its day.
-func (e *engine) noteAliasVerdict(member *batch, line *pos.Line, saved *link.Record) {
-	isAlias := saved.Kind == link.KindSale && saved.SuffixBytes == 0 && saved.ID != line.ID
-	if member.lane != nil && isAlias && e.getReplayStart() <= saved.Day {
-		member.lane.doubts.Outside.add(saved.Day, saved.Day)
-	}
-}
-
 // noteUnrepeatableRejection follows a new rejection of line. If that depends on the log or the catalog, a replay can
-// save the line after it has been entered again, so no lane proves its day. A void that waits needs no new entry,
-// unless its original is the obstacle: a replay that lacks that one refunds the void's own lines.
+// save the line after it has been entered again, so its day is marked. Without a confirmation, that includes a rejection
+// for its date. A void that waits needs no new entry, unless its original is the obstacle: a replay that lacks that one
+// refunds the void's own lines.
 func (e *engine) noteUnrepeatableRejection(member *batch, line *pos.Line, rejected *Rejection, arrived *arrival) {
 	isWaitingVoid := line.Type == pos.Void && rejected.Code == CodeInvalid &&
 		(rejected.originalDay == 0 || rejected.lacksOriginal || len(line.Items) == 0)
-	isRepeatable := line.Err != nil || rejected.isMisdated || isWaitingVoid
+	isRepeatable := line.Err != nil || rejected.isMisdated && arrived.hasConfirmation() || isWaitingVoid
 	if member.lane == nil || isRepeatable && !line.HasOtherCurrency(e.catalog.Currency) {
 		return
 	}
 	if day := e.getDay(line.Time.Unix()); e.getReplayedDays(arrived.clockReading).Contains(day) {
-		member.lane.doubts.Outside.add(day, day)
+		member.lane.unexpectedDays.add(day, day)
 	}
 }
 
@@ -228,83 +198,4 @@ func (e *engine) isObsolete(member *batch, line *pos.Line, arrived *arrival) boo
 func (e *engine) wasDelivered(rejected *Rejection, arrived *arrival) bool {
 	return !rejected.lacksOriginal && (arrived.mayBeRepeated() || arrived.isFromRelay && rejected.isOfDeletedDay) &&
 		e.isConfirmationClaimed(arrived)
-}
-
-// wasJudged reports whether the writer of the adopted version had the rejection of entry.
-func (e *engine) wasJudged(entry *RejectedEntry) bool {
-	return !entry.ConfirmedAt.IsZero() && e.isJudgedTime(entry.ConfirmedAt.Unix())
-}
-
-func (e *engine) isJudgedTime(confirmedAt int64) bool {
-	judged := &e.state.Lanes.Judged
-	return confirmedAt < judged.Through && judged.Days.contains(e.getDay(confirmedAt))
-}
-
-// wasSettled reports whether that writer had line, and has left its day exact for good. The cells then need no verdict.
-func (e *engine) wasSettled(line *pos.Line, arrived *arrival) bool {
-	return arrived.isFromRelay && e.isJudgedTime(arrived.confirmation.Time) &&
-		e.state.Lanes.SettledDays.contains(e.getDay(line.Time.Unix()))
-}
-
-// isWindowJudged reports whether that writer had every line of day that a lane has confirmed within the window.
-func (e *engine) isWindowJudged(day cell.Day) bool {
-	window := daySet{{First: day, Last: day + cell.Day(e.getWindowDaysOn(day)) + 1}}
-	return len(window.subtract(e.state.Lanes.Judged.Days)) == 0
-}
-
-// wasVoidSettled is wasSettled for a void of day, whose retry has no confirmation. A replay can bring it with another
-// owner of its original's id than that writer had: one that was deleted, or a later one.
-func (e *engine) wasVoidSettled(day cell.Day) bool {
-	return e.state.Lanes.SettledDays.contains(day) && e.isWindowJudged(day)
-}
-
-// limitPossibleDays removes the possible days of entry that that writer has ruled out, by control totals that this disk
-// lacks. It reports whether there were any.
-func (e *engine) limitPossibleDays(entry *RejectedEntry) bool {
-	isRuledOut := func(day cell.Day) bool { return !e.state.Lanes.Judged.RejectedDays.contains(day) }
-	if !e.wasJudged(entry) || !slices.ContainsFunc(entry.PossibleDays, isRuledOut) {
-		return false
-	}
-	entry.PossibleDays = slices.DeleteFunc(slices.Clone(entry.PossibleDays), isRuledOut)
-	return true
-}
-
-// wasResolved reports whether the writer of the adopted version had the rejection of entry, and no longer a gap for it.
-// A resubmission is no resolution, since this disk lacks it.
-func (e *engine) wasResolved(entry *RejectedEntry) bool {
-	if !e.wasJudged(entry) {
-		return false
-	}
-	var days daySet
-	entry.addDaysTo(&days)
-	return len(days.intersect(e.state.Lanes.Judged.RejectedDays)) == 0 &&
-		(entry.Transaction == nil || !e.hasOutsideSource(e.getDay(entry.Transaction.Time.Unix())))
-}
-
-// adoptVerdicts takes over what the writer of adopted has judged. A replay may have preceded the adoption.
-func (e *engine) adoptVerdicts(adopted *summaryBuilder) {
-	judged := judgedTime{}
-	if len(e.store.Lanes) > 0 && adopted.recordingSince != 0 {
-		days := e.selectLaneDays(e.getDay(adopted.recordingSince), e.getDay(adopted.releasedThrough))
-		days.removeAll(slices.Concat(adopted.gaps[wire.Gap_MISSING_LANE], adopted.gaps[wire.Gap_CLEARED]))
-		through := min(adopted.releasedThrough, e.clock.now.Unix()) // A writer with a fast clock has judged no later line.
-		judged = judgedTime{days, through, adopted.gaps[wire.Gap_REJECTED_TRANSACTIONS]}
-	}
-	e.state.Lanes.Judged = judged
-	for index := range e.rejected.Entries { // See wasVoidApplied.
-		entry := &e.rejected.Entries[index]
-		isSettled := entry.Day < adopted.revisableSince && !e.hasOutsideSource(entry.Day) && e.isWindowJudged(entry.Day)
-		lacksOriginal := entry.isWaitingVoid() && (entry.ReceiptID == "" || isSettled)
-		if lacksOriginal && !entry.HidesNoAmount && entry.Day < e.getDay(judged.Through) &&
-			judged.Days.contains(entry.Day) && !judged.RejectedDays.contains(entry.Day) {
-			entry.HidesNoAmount, e.rejected.needsSnapshot = true, true
-		}
-		if size := entry.getSize(); e.limitPossibleDays(entry) {
-			e.rejected.byteCount += entry.getSize() - size
-			e.rejected.needsSnapshot, e.rejected.isFileOutdated = true, true
-		}
-	}
-	if len(e.rejected.removeEntries(e.wasResolved)) > 0 {
-		e.rejected.needsSnapshot = true
-	}
 }

@@ -37,7 +37,7 @@ func TestLaterDeliveryCountsNoRejectedAndCorrectedSale(t *testing.T) {
 	for _, correctedPrefix := range []string{"misdated", "corrected"} {
 		misdated, corrected := newSales("misdated", 15, saleTime+2*oneDay), newSales(correctedPrefix, 15, saleTime)
 		for name, deliverAgain := range map[string]func(*laneStore){
-			"takeover": func(s *laneStore) { s.takeOverAt(4*oneDay + 9*time.Hour) },
+			"loss": func(s *laneStore) { s.recoverAt(4*oneDay + 9*time.Hour) },
 			"replay before the adoption": func(s *laneStore) {
 				s.replaceDisk(nil)
 				s.sendHeartbeats()
@@ -59,6 +59,7 @@ func TestLaterDeliveryCountsNoRejectedAndCorrectedSale(t *testing.T) {
 				deliverAgain(s)
 				s.syncAsNewProcess()
 				s.reportUntil(6*oneDay, s.a, s.b)
+				s.closeWithRecordedCounts(0, 5)
 				s.settle()
 				s.syncAsNewProcess()
 				if cents := s.sumCentral(cell.ViewPartition).SalesCents; cents != 9500 {

@@ -20,7 +20,7 @@ func (e *engine) checkVoid(added *link.Record) error {
 		return err
 	}
 	original, err := e.links.FindOriginal(added.OriginalID)
-	if original != nil && (e.isLaterOwner(original, added) || e.wasOriginalDeleted(added, original)) {
+	if original != nil && e.isLaterOwner(original, added) {
 		original = nil
 	}
 	hasAmount := slices.ContainsFunc(added.Lines, func(line basket.Line) bool { return line.AmountCents != 0 })
@@ -58,7 +58,7 @@ func (e *engine) checkVoid(added *link.Record) error {
 // original brings both the void and that later transaction. A gateway that had the original has listed no gap.
 func (e *engine) isLaterOwner(original, void *link.Record) bool {
 	return link.PrecedesOriginal(void, original) && e.hasLanes(void.Day) && e.wasVoidApplied(void.Day) &&
-		(!e.mayBeSameTransaction(original, time.Unix(void.Time, 0)) || e.wasVoidSettled(void.Day))
+		!e.mayBeSameTransaction(original, time.Unix(void.Time, 0))
 }
 
 // wasVoidApplied reports whether the adopted cells have the effect of each replayed void of day. A replay can begin

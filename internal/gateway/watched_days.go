@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/gateway/balance"
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/wire"
@@ -151,30 +150,7 @@ func (e *engine) needsTotals(day cell.Day) bool {
 		e.hasLanes(day) && e.store.IsTradingDay(day) && day == e.getDay(e.builder.releasedThrough)
 	mayHaveTraded := e.state.Activity[day] != nil || e.store.IsTradingDay(day) && e.builder.recordingSince != 0 &&
 		day >= e.getDay(e.builder.recordingSince)
-	return isPublic && mayHaveTraded && !e.isVerifiedByTills(day) && !e.wasExactWithoutTotals(day)
-}
-
-// wasExactWithoutTotals reports whether the writer of the adopted version has left day exact, and a replay needs to
-// prove no more than for any lane: the day is too old to change, or it precedes the use of totals and has not grown.
-func (e *engine) wasExactWithoutTotals(day cell.Day) bool {
-	if e.state.Lanes.SettledDays.contains(day) {
-		return true
-	} else if !e.state.Recovery.WholeDays.contains(day) || e.hasOutsideSource(day) {
-		return false
-	}
-	gain := e.state.Recovery.SumGain(day, func(day cell.Day) balance.Amounts { return e.state.Received[day].toAmounts() })
-	return gain.Footfall <= 0 && gain.Paid.Cents <= 0
-}
-
-// markWatchedDays keeps the lanes from proving watched days to a successor, and reports whether it has marked one. It
-// waits for the claim, since an adoption can show that a replayed day needs no totals.
-func (e *engine) markWatchedDays() bool {
-	if len(e.state.Watched.Days) == 0 || !e.hasClaimed {
-		return false
-	}
-	days := e.state.Watched.Days.intersect(e.state.VerifiedDays)
-	days.addAll(e.state.Watched.UnverifiedDays)
-	return e.markOutsideLanes(days)
+	return isPublic && mayHaveTraded && !e.isVerifiedByTills(day)
 }
 
 // listWatchedFlags returns the days that are unverified because a watched day is. Once such a day has closed, a refund

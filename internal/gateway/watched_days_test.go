@@ -45,10 +45,10 @@ func TestDayOfALaneWithFilesIsUnverifiedUntilItsTotalsAgree(t *testing.T) {
 	for name, interrupt := range map[string]func(*laneStore){
 		"no fault": func(*laneStore) {},
 		"restart":  func(s *laneStore) { s.replaceDisk(s.disk.CopyAfterPowerLoss(nil)) },
-		"takeover": func(s *laneStore) { s.takeOverAt(2*oneDay + 9*time.Hour) },
+		"takeover": func(s *laneStore) { s.recoverAt(2*oneDay + 9*time.Hour) },
 		"takeover after the watch has ended": func(s *laneStore) {
 			s.a.hasFileSource = false
-			s.takeOverAt(2*oneDay + 9*time.Hour)
+			s.recoverAt(2*oneDay + 9*time.Hour)
 		},
 		"replay before the claim": func(s *laneStore) {
 			s.replaceDisk(nil)
@@ -65,6 +65,7 @@ func TestDayOfALaneWithFilesIsUnverifiedUntilItsTotalsAgree(t *testing.T) {
 			s.syncAsNewProcess()
 			s.tradeInBothLanes(2*oneDay + 10*time.Hour)
 			s.reportUntil(3*oneDay+8*time.Hour, s.a, s.b)
+			s.closeAsRelay(0, 40)
 			s.closeAsRelay(2, 40)
 			s.requireFlaggedDays(1, 1)
 			if s.a.hasFileSource {
@@ -109,15 +110,16 @@ func TestDayWhoseFilesHaveAllVanishedIsUnverified(t *testing.T) {
 	s.requireUnverifiedDays("1..3")
 }
 
-func TestTakeoverAwaitsTheTotalsOfAVerifiedWatchedDayAgain(t *testing.T) {
+func TestLossAwaitsTheTotalsOfAVerifiedWatchedDayAgain(t *testing.T) {
 	s := newWatchingStore(t)
 	s.tradeInBothLanes(oneDay + 9*time.Hour)
 	s.reportUntil(2*oneDay+8*time.Hour, s.a, s.b)
 	s.closeAsRelay(1, 40)
 	s.syncAsNewProcess()
-	s.takeOverAt(2*oneDay + 9*time.Hour)
+	s.recoverAt(2*oneDay + 9*time.Hour)
 	s.reportUntil(3*oneDay+8*time.Hour, s.a, s.b)
-	s.requireAwaitedTotals(1, 2)
+	s.requireAwaitedTotals(0, 1, 2)
+	s.closeAsRelay(0, 40)
 	s.closeAsRelay(1, 40)
 	s.closeAsRelay(2, 0)
 	s.requireUnverifiedDays("3..3")
@@ -126,7 +128,7 @@ func TestTakeoverAwaitsTheTotalsOfAVerifiedWatchedDayAgain(t *testing.T) {
 func TestLateWatchedSaleDuringATakeoverFlagsADayFromBeforeTheWatch(t *testing.T) {
 	s := newWatchingStore(t)
 	s.a.lines = append(s.a.lines, newSales("late", 20, 10*time.Hour)...)
-	s.takeOverAt(oneDay + 9*time.Hour)
+	s.recoverAt(oneDay + 9*time.Hour)
 	s.reportUntil(2*oneDay+8*time.Hour, s.a, s.b)
 	s.closeAsRelay(1, 0)
 	s.requireAwaitedTotals(0)

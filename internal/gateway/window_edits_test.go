@@ -71,15 +71,28 @@ func (s *laneStore) listCentralRefunds(last time.Duration) map[cell.Day][2]int64
 	return refunds
 }
 
-// requireSameRefundsAfterTakeover starts a standby after lastDay, which replays under catalog.
-func (s *laneStore) requireSameRefundsAfterTakeover(catalog *chain.Catalog, lastDay time.Duration) {
+func (s *laneStore) requireSameRefundsAfterTakeover(lastDay time.Duration) {
 	s.t.Helper()
-	expected, current := fmt.Sprint(s.listCentralRefunds(lastDay)), s.config.Catalog
-	s.config.Catalog = catalog
-	s.replaceDisk(nil)
-	s.sendHeartbeats()
-	s.config.Catalog = current
-	s.requireNoError(s.SetCatalog(current))
+	s.requireSameRefunds(lastDay, s.takeOver)
+}
+
+// requireSameRefundsAfterLoss starts on an empty disk after lastDay, and replays under catalog.
+func (s *laneStore) requireSameRefundsAfterLoss(catalog *chain.Catalog, lastDay time.Duration) {
+	s.t.Helper()
+	s.requireSameRefunds(lastDay, func() {
+		current := s.config.Catalog
+		s.config.Catalog = catalog
+		s.replaceDisk(nil)
+		s.sendHeartbeats()
+		s.config.Catalog = current
+		s.requireNoError(s.SetCatalog(current))
+	})
+}
+
+func (s *laneStore) requireSameRefunds(lastDay time.Duration, replaceGateway func()) {
+	s.t.Helper()
+	expected := fmt.Sprint(s.listCentralRefunds(lastDay))
+	replaceGateway()
 	s.syncAsNewProcess()
 	s.sendHeartbeats()
 	s.tradeDays(lastDay+1, lastDay+2)
@@ -92,14 +105,12 @@ func TestTakeoverLinksARefundByTheWindowOfItsTime(t *testing.T) {
 	for name, history := range map[string]struct {
 		firstWindow, nextWindow int
 		editDay                 time.Duration
-		isCatalogOld            bool
 	}{
-		"lowered": {14, 7, 13, false}, "raised": {7, 14, 13, false},
-		"raised after the deletion": {7, 14, 11, false}, "standby with the old window": {14, 7, 5, true},
+		"lowered": {14, 7, 13}, "raised": {7, 14, 13},
+		"raised after the deletion": {7, 14, 11}, "lowered early": {14, 7, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newLaneStoreWithWindow(t, history.firstWindow)
-			standbyCatalog := s.config.Catalog
 			for day := range time.Duration(15) {
 				s.tradeDays(day, day)
 				switch day {
@@ -109,10 +120,7 @@ func TestTakeoverLinksARefundByTheWindowOfItsTime(t *testing.T) {
 					s.editWindow(history.nextWindow)
 				}
 			}
-			if !history.isCatalogOld {
-				standbyCatalog = s.config.Catalog
-			}
-			s.requireSameRefundsAfterTakeover(standbyCatalog, 14)
+			s.requireSameRefundsAfterTakeover(14)
 			s.requireGaps("")
 			s.requireUnverifiedDays("")
 		})
@@ -127,7 +135,7 @@ func TestReplayWithoutTheSalesOfALongerWindowKeepsTheirRefunds(t *testing.T) {
 		s.tradeDays(17, 17)
 		s.editWindow(4)
 		s.tradeDays(18, 22)
-		s.requireSameRefundsAfterTakeover(s.config.Catalog, 22)
+		s.requireSameRefundsAfterTakeover(22)
 		s.requireGaps("")
 		s.requireUnverifiedDays("")
 	}
@@ -144,7 +152,7 @@ func TestEditThatOnlyTheSuccessorReceivesMovesNoRefund(t *testing.T) {
 			s.config.Catalog = s.config.Catalog.Clone()
 			s.config.Catalog.CorrectionWindowDays = windows[1]
 			s.config.Catalog.Revision++
-			s.replaceDisk(nil)
+			s.takeOver()
 			if !claimsFirst {
 				s.sendHeartbeats()
 			}
@@ -159,21 +167,6 @@ func TestEditThatOnlyTheSuccessorReceivesMovesNoRefund(t *testing.T) {
 	}
 }
 
-func TestWindowEditsKeepTheFirstTimeOfEachRevision(t *testing.T) {
-	var edits windowEdits
-	for revision := range uint64(2 * maxWindowEditCount) {
-		first := windowEdit{Revision: revision, Since: 5, Days: 3, PreviousDays: 4, DeletedThrough: 2}
-		second := windowEdit{Revision: revision, Since: 6, Days: 3, PreviousDays: 4}
-		if !edits.addEdits(second) || !edits.addEdits(first) || edits.addEdits(second) || edits[len(edits)-1] != first {
-			t.Fatalf("the edits are %+v, expected %+v last", edits, first)
-		}
-	}
-	decoded, err := decodeVerdicts((&sharedVerdicts{WindowEdits: edits}).encodeVerdicts(200))
-	if err != nil || len(edits) != maxWindowEditCount || !slices.Equal(decoded.WindowEdits, edits) {
-		t.Errorf("%+v decodes as %+v, %v", edits, decoded.WindowEdits, err)
-	}
-}
-
 // Neither the checkpoint nor the outboxes have an edit that 0.5.0 has applied, so a replay moves the refunds.
 func TestTakeoverFlagsTheRefundsOfAWindowThatWasEditedBeforeTheUpgrade(t *testing.T) {
 	for _, windows := range [][2]int{{3, 6}, {8, 3}} {
@@ -185,7 +178,7 @@ func TestTakeoverFlagsTheRefundsOfAWindowThatWasEditedBeforeTheUpgrade(t *testin
 		s.restartFromVersion8()
 		expected := s.sumCentralDay(1)[cell.RefundCents]
 		s.markLinesAsEstimates(s.a, s.b)
-		s.takeOverAt(6*oneDay + 12*time.Hour)
+		s.recoverAt(6*oneDay + 12*time.Hour)
 		s.reportUntil(9*oneDay, s.a, s.b)
 		s.syncCentral()
 		if cents := s.sumCentralDay(1)[cell.RefundCents]; !s.isFlagged(5) || cents != expected && !s.isFlagged(1) {

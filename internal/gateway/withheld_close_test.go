@@ -45,7 +45,7 @@ func TestIdleReleaseAfterATakeoverWithholdsASaleOfAClosedAndListedDay(t *testing
 					t.Fatalf("withholding is %v, expected day 0", s.central.Summary.Withholding)
 				}
 				for index := range takeoverCount {
-					s.takeOverAt(oneDay + time.Duration(80+index)*time.Minute)
+					s.recoverAt(oneDay + time.Duration(80+index)*time.Minute)
 				}
 				s.reportUntil(oneDay+150*time.Minute, s.a, s.b)
 				if name != "refund of a late sale" {
@@ -73,7 +73,7 @@ func TestIdleReleaseAfterANightTakeoverCompletesADayWithoutAReservedHour(t *test
 			}
 			s.reportUntil(takeoverTime, s.a, s.b)
 			s.syncAsNewProcess()
-			s.takeOverAt(takeoverTime + time.Minute)
+			s.recoverAt(takeoverTime + time.Minute)
 			s.reportUntil(4*oneDay, s.a, s.b)
 			s.syncAsNewProcess()
 			s.requireCentralFootfall(int64(4 * hourCount))

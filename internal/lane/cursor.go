@@ -84,7 +84,9 @@ func (c Cursor) Advance(header Header, lineCount int, now time.Time) Cursor {
 	c.SecretHash, c.Pending, c.BatchTime = hashSecret(header.Secret), header.Pending, now.UnixMilli()
 	c.HasFileSource = header.HasFileSource
 	// The lane may have been running since any time after its sign-off, so only a new claim covers that time.
-	c = c.EndSignOff(c.ClaimTime)
+	if c.IsSignedOff {
+		c.Spans = CutSpans(c.Spans, c.ClaimTime)
+	}
 	c.Spans, c.IsAhead, c.IsSignedOff = subtractSpans(CutSpans(c.Spans, now.UnixMilli()), header.Pending), false, false
 	if header.IsRestart {
 		c.ClaimTime = 0
@@ -109,23 +111,6 @@ func (c Cursor) Advance(header Header, lineCount int, now time.Time) Cursor {
 func (c Cursor) LimitClaim(now time.Time) Cursor {
 	if c.IsAhead {
 		c.Spans, c.IsAhead = CutSpans(c.Spans, now.UnixMilli()), false
-	}
-	return c
-}
-
-// EndSignOff returns c without the part of its sign-off after end, in Unix milliseconds.
-func (c Cursor) EndSignOff(end int64) Cursor {
-	if c.IsSignedOff {
-		c.Spans, c.IsSignedOff = CutSpans(c.Spans, max(end, c.ClaimTime)), false
-	}
-	return c
-}
-
-// IncludeDowntimes returns c with its downtimes as claimed time.
-func (c Cursor) IncludeDowntimes() Cursor {
-	if len(c.Spans) > 0 {
-		downtimes := subtractSpans(c.Downtimes, slices.Concat(c.Losses, c.Pending))
-		c.Spans = JoinSpans(slices.Concat(c.Spans, downtimes), math.MaxInt)
 	}
 	return c
 }

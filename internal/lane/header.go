@@ -23,8 +23,6 @@ import (
 const (
 	// Version is that of the protocol. A program of version 1 announces none, and both sides refuse it.
 	Version = 2
-	// MaxDoubtsBytes bounds Header.Doubts and Reply.Doubts.
-	MaxDoubtsBytes = 2048
 	// ClockTolerance is the largest difference between two clocks that still counts as agreement.
 	ClockTolerance = 10 * time.Minute
 
@@ -42,7 +40,7 @@ const (
 	UnverifiedClock ClockKind = "unverified"
 )
 
-// Parameters lists the query parameters of a Header.
+// Parameters lists the query parameters of a Header, and doubts, which an outbox of 0.6.0 sends and is ignored.
 var Parameters = []string{
 	"lane", "outbox", "previous_outbox", "first", "restart", "since", "through", "except", "copies",
 	"protocol", "secret", "sign_off", "losses", "pending", "confirmed", "doubts", "source",
@@ -87,8 +85,6 @@ type Header struct {
 	Pending []Span
 	// Confirmations is empty, or has one element for each line.
 	Confirmations []Confirmation
-	// Doubts is the last Reply.Doubts that the outbox has saved.
-	Doubts string
 	// HasFileSource is set if the lane's lines come from watched files, which never show that a day is whole.
 	HasFileSource bool
 }
@@ -118,8 +114,6 @@ type Reply struct {
 	TillsRetry bool `json:"tills_retry"`
 	// DuplicateLines has the 1-based numbers of the batch's lines that were recorded before.
 	DuplicateLines []int `json:"duplicate_lines,omitempty"`
-	// Doubts is what the gateway wants a successor to get from the outbox, which does not interpret it.
-	Doubts string `json:"doubts,omitempty"`
 	// AwaitedTotals are the ended days of watched files for which the gateway has no control totals.
 	AwaitedTotals []cell.DayRange `json:"awaited_totals,omitempty"`
 }
@@ -153,7 +147,6 @@ func (h Header) Encode() url.Values {
 	setIf(len(h.Losses) > 0, "losses", encodeSpans(h.Losses))
 	setIf(len(h.Pending) > 0, "pending", encodeSpans(h.Pending))
 	setIf(h.CopyCount != 0, "copies", strconv.Itoa(h.CopyCount))
-	setIf(h.Doubts != "", "doubts", h.Doubts)
 	setIf(h.HasFileSource, "source", fileSource)
 	runs, _ := appendRuns(nil, h.Confirmations, math.MaxInt)
 	setIf(len(runs) > 0, "confirmed", string(runs))
@@ -190,7 +183,7 @@ func ParseHeader(query url.Values) (h Header, err error) {
 
 // parseOptions reads the optional parameters of a batch.
 func parseOptions(query url.Values, h *Header) error {
-	var errs [11]error
+	var errs [10]error
 	h.Version, errs[0] = parseOneOrTwo(query, "protocol")
 	h.CopyCount, errs[1] = parseOneOrTwo(query, "copies")
 	h.IsRestart, errs[2] = parseFlag(query, "restart")
@@ -204,13 +197,9 @@ func parseOptions(query url.Values, h *Header) error {
 	if query.Has("confirmed") {
 		h.Confirmations, errs[8] = parseConfirmations(query.Get("confirmed"))
 	}
-	h.Doubts = query.Get("doubts")
-	if len(h.Doubts) > MaxDoubtsBytes {
-		errs[9] = fmt.Errorf("doubts has %d bytes; the limit is %d", len(h.Doubts), MaxDoubtsBytes)
-	}
 	h.HasFileSource = query.Has("source")
 	if h.HasFileSource && query.Get("source") != fileSource {
-		errs[10] = fmt.Errorf("source is %.80q; expected %s", query.Get("source"), fileSource)
+		errs[9] = fmt.Errorf("source is %.80q; expected %s", query.Get("source"), fileSource)
 	}
 	return cmp.Or(errs[:]...)
 }

@@ -101,7 +101,6 @@ func (o *Outbox) setRolling(isRolling bool) bool {
 func (o *Outbox) writeStaged(shouldRoll bool) (entryCount int, err error) {
 	o.mutex.Lock()
 	entries := o.tail[len(o.tail)-int(o.state.NextSequence-o.committedSequence):]
-	doubts := o.state.Doubts
 	endsRefusals := o.refusals != refusalRun{} && (len(entries) > 0 || o.savedIncarnation != o.incarnation)
 	o.isStateChanged = o.isStateChanged || endsRefusals
 	isEmpty := len(entries)+len(o.stagedAnnotations) == 0 && !o.isStateChanged && !o.needsWholeState
@@ -137,7 +136,7 @@ func (o *Outbox) writeStaged(shouldRoll bool) (entryCount int, err error) {
 	if err != nil {
 		return len(entries), err
 	}
-	o.committedSequence, o.committedDoubts = o.committedSequence+uint64(len(entries)), doubts
+	o.committedSequence += uint64(len(entries))
 	o.savedIncarnation = o.incarnation
 	o.usedBytes += o.log.GetEnd() - start - countEntryBytes(entries...)
 	o.tailBytes += countEntryBytes(entries...)

@@ -77,7 +77,7 @@ func (s *Sender) sendHandshake(ctx context.Context, gateway Gateway) (Report, er
 // buildHeader continues from the cursor of previous if the outbox has every line after it, and otherwise restarts.
 func (s *Sender) buildHeader(previous lane.Reply) (header lane.Header, entries []Entry, err error) {
 	cursor := previous.Lane
-	header = lane.Header{Version: lane.Version, Lane: s.config.Lane, Secret: s.secret, Doubts: s.outbox.getDoubts()}
+	header = lane.Header{Version: lane.Version, Lane: s.config.Lane, Secret: s.secret}
 	incarnation, _ := strconv.ParseUint(cursor.Outbox, 16, 64) // Another client's id is unknown, like 0.
 	isKnown := s.outbox.HasCursor(Cursor{incarnation, cursor.NextSequence})
 	switch {
@@ -184,15 +184,8 @@ func (s *Sender) sendBatch(ctx context.Context, c *connection) (report Report, i
 	if err != nil {
 		return report, false, err
 	}
-	if report.Doubts != header.Doubts {
-		// The next batch follows at once, and tells the gateway that its doubts are durable.
-		isDrained, err = false, s.outbox.saveDoubts(header.Doubts, report.Doubts)
-	}
-	if err != nil {
-		round = 0
-	}
 	s.recordDelivery(header, end, round, startTime, report)
-	return report, isDrained, err
+	return report, isDrained, nil
 }
 
 func (s *Sender) postEntries(

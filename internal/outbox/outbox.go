@@ -95,12 +95,10 @@ type Outbox struct {
 	allocatedEnd txlog.Position
 	isRolling    bool
 	// appended is closed and replaced when a till's lines are staged.
-	appended chan struct{}
-	failure  error
-	// committedDoubts is the durable state.Doubts.
-	committedDoubts string
-	isCommitting    bool
-	commitEnded     sync.Cond
+	appended     chan struct{}
+	failure      error
+	isCommitting bool
+	commitEnded  sync.Cond
 }
 
 // Open reads the outbox in config.Directory, or creates one. It keeps every intact entry of a damaged one.
@@ -164,7 +162,7 @@ func (o *Outbox) recoverState(deleted deletion, lost []txlog.Range) error {
 	if last > 0 {
 		o.savedIncarnation = o.state.Incarnations[last-1].Incarnation
 	}
-	o.usedBytes, o.committedDoubts = o.log.GetEnd()-o.state.Start, o.state.Doubts
+	o.usedBytes = o.log.GetEnd() - o.state.Start
 	o.checkedBeforeOpen = o.state.CheckedAt
 	if err := errors.Join(o.buildIndex(), o.detectCopy()); err != nil {
 		return err

@@ -52,8 +52,6 @@ type state struct {
 	// CheckedAt is the time of a recent reply. LateConfirmations lists the writers of entries without a confirmation time.
 	CheckedAt         time.Time                   `json:"checked_at,omitzero"`
 	LateConfirmations map[uint64]LateConfirmation `json:"late_confirmations,omitempty"`
-	// Doubts is lane.Header.Doubts.
-	Doubts string `json:"doubts,omitzero"`
 	// CreationTime is that of the log's high-water mark, or 0. IsCopied is set from a change of it until Coverage has
 	// been corrected.
 	CreationTime int64 `json:"creation_time,omitzero"`

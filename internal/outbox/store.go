@@ -67,24 +67,3 @@ func (o *Outbox) observeReply(reply lane.Reply, sentAt time.Time) error {
 	}
 	return o.CommitIfPossible()
 }
-
-// getDoubts returns the durable lane.Header.Doubts.
-func (o *Outbox) getDoubts() string {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.committedDoubts
-}
-
-// saveDoubts replaces the doubts that a batch sent by those of its reply, which include them. If another gateway has
-// replaced them meanwhile, this one gets the result with the next batch.
-func (o *Outbox) saveDoubts(sent, replied string) error {
-	if len(replied) > lane.MaxDoubtsBytes {
-		return fmt.Errorf("the gateway's doubts have %d bytes; the limit is %d", len(replied), lane.MaxDoubtsBytes)
-	}
-	o.mutex.Lock()
-	if o.state.Doubts == sent {
-		o.state.Doubts, o.isStateChanged = replied, true
-	}
-	o.mutex.Unlock()
-	return o.Commit()
-}

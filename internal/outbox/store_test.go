@@ -117,18 +117,6 @@ func TestLaterTillsRetryCoversNoEarlierDowntime(t *testing.T) {
 	})
 }
 
-func TestFlushSavesTheGatewaysDoubts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 0)
-		f.deliverTo(&editedGateway{edit: func(reply *lane.Reply) { reply.Doubts = "doubts" }})
-		f.openFiles(f.disk.CopyAfterPowerLoss(nil))
-		header, _, err := NewSender(f.Outbox, SenderConfig{Lane: "1"}).buildHeader(lane.Reply{})
-		if err != nil || header.Doubts != "doubts" {
-			t.Errorf("the next header is %+v, with error %v", header, err)
-		}
-	})
-}
-
 func TestOpenUpgradesTheFirstHeaderFormat(t *testing.T) {
 	f := newFixture(t, 0)
 	f.requireSuccess(f.appendLines("a"))

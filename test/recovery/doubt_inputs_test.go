@@ -84,7 +84,9 @@ func (r *doubtRunner) addInput(m *machine, kinds ...action) {
 	case inputDirectPost:
 		r.postDirectly(m)
 	}
-	r.relays[0].deliverBatch(m, r.now, unlimitedLineCount)
+	if m.gateway != nil {
+		r.relays[0].deliverBatch(m, r.now, unlimitedLineCount)
+	}
 }
 
 // addRejectedLine sends a sale with a wrong or unreadable time, and perhaps its correction, under the same id or not.
@@ -158,28 +160,15 @@ func (r *doubtRunner) addReusedID(m *machine, isRecent bool) {
 	}
 }
 
-// resubmitEntry reports whether the entry is saved. Like the server, it tries again after the lanes' next batches.
+// resubmitEntry reports whether the entry is saved.
 func (r *doubtRunner) resubmitEntry(m *machine, sequence int64) bool {
 	options := gateway.ResubmitOptions{Sequences: []int64{sequence}, IDSuffix: "-b"}
 	report, err := m.gateway.Resubmit(options)
-	if errors.Is(err, gateway.ErrMarkNotCopied) {
-		r.deliverConnectedLanes(m)
-		r.deliverConnectedLanes(m)
-		report, err = m.gateway.Resubmit(options)
-	}
 	if !errors.Is(err, gateway.ErrMarkNotCopied) {
 		RequireNoError(err)
 	}
 	r.counters["resubmitted_lines"] += report.Accepted
 	return report.Accepted == 1
-}
-
-func (r *doubtRunner) deliverConnectedLanes(m *machine) {
-	for index := range r.relays {
-		if r.isConnected(index) {
-			r.relays[index].deliverBatch(m, r.now, unlimitedLineCount)
-		}
-	}
 }
 
 // reenterConflict sends a sale under the id of one that retention soon deletes, and again under its own id. Nobody
@@ -201,16 +190,21 @@ func (r *doubtRunner) reenterConflict(m *machine) {
 // importSale imports a sale of day as the importer does. The file of a cut import lacks a second one.
 func (r *doubtRunner) importSale(m *machine, day int, isCut bool) {
 	RequireValue(m.gateway.MarkUnverified(gateway.ImportMark{Dates: []cell.Day{ToDate(day)}}))
-	r.deliverConnectedLanes(m)
-	sale := r.addSale(time.Duration(day)*OneDay + time.Hour)
-	if isCut {
-		r.addUnsentSale(day)
+	r.syncMachine(m)
+	if m.gateway == nil { // It is fenced.
+		return
 	}
+	sale := r.addSale(time.Duration(day)*OneDay + time.Hour)
 	line := buildLine(sale)
 	line.Number = 1
 	report, err := m.gateway.Ingest([]pos.Line{line}, true)
-	if !errors.Is(err, gateway.ErrMarkNotCopied) {
-		RequireNoError(err)
+	if errors.Is(err, gateway.ErrMarkNotCopied) { // The import has failed, and says so.
+		r.journal = r.journal[:len(r.journal)-1]
+		return
+	}
+	RequireNoError(err)
+	if isCut {
+		r.addUnsentSale(day)
 	}
 	m.received[sale] = report.Accepted == 1
 	r.counters["imported_sales"] += report.Accepted

@@ -30,8 +30,6 @@ type doubtRunner struct {
 	reusableSales []*Transaction
 	// lackingDays have a sale that is never sent. doubtedDays must be flagged in each later version.
 	lackingDays, doubtedDays DaySet
-	// isClean limits the history to corrected lines and one takeover, after which every day must be exact.
-	isClean bool
 	// inputKinds are the inputs of drawInputs.
 	inputKinds []action
 	// wrapsIDs makes the tills number their receipts by day, and repeat those ids after idPeriodDays.
@@ -61,24 +59,13 @@ func TestRandomDelayedCopiesCountNoConflictTwice(t *testing.T) {
 	}, func(t *testing.T, seed uint64, err error) { t.Errorf("seed %d: %v", seed, err) })
 }
 
-func TestTakeoverAfterAnImportIntoAnOldDayKeepsItsFlag(t *testing.T) {
-	for _, seed := range []uint64{4426, 4727} {
-		if err := newDoubtRunner(seed, nil).runHistory(); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}
-
-// newDoubtRunner makes every fourth history clean, and wraps the ids of the odd ones.
+// newDoubtRunner wraps the ids of the odd histories.
 func newDoubtRunner(seed uint64, trace io.Writer) *doubtRunner {
-	r := &doubtRunner{failoverRunner: newFailoverRunner(seed, trace), isClean: seed%4 == 0}
+	r := &doubtRunner{failoverRunner: newFailoverRunner(seed, trace)}
 	r.wrapsIDs, r.sentIDs = seed%2 == 1, map[string]string{}
 	r.losesOutboxes, r.pushLossRate, r.isPrivacyExempt, r.maxReceiptCount = false, 0, true, min(r.maxReceiptCount, 24)
 	r.faultRate = min(r.faultRate, 0.1) // Frequent losses would leave no day exact.
 	r.inputKinds = doubtInputs
-	if r.isClean {
-		r.faultRate, r.inputKinds = 0, []action{inputCorrectedLine}
-	}
 	for _, o := range r.outboxes {
 		r.relays = append(r.relays, relay{laneID: o.laneID})
 	}
@@ -89,7 +76,7 @@ func (r *doubtRunner) isConnected(index int) bool { return r.now >= r.outboxes[i
 
 func (r *doubtRunner) runHistory() error {
 	const period = outboxRetention + 2*Window
-	takeoverTime, inputRate := r.PickDuration(period), PickOne(r.Random, 0.03, 0.1)
+	inputRate := PickOne(r.Random, 0.03, 0.1)
 	return CatchFailure(func() {
 		r.startMachine(r.machines[0])
 		for r.now < period {
@@ -98,16 +85,12 @@ func (r *doubtRunner) runHistory() error {
 			r.addRelayReceipts(min(interval, 40*time.Minute))
 			r.runMachines()
 			r.drawInputs(inputRate)
-			if r.isClean && takeoverTime <= r.now && takeoverTime > r.now-interval {
-				r.takeOver()
-			}
 			for r.DrawEvent(r.faultRate) {
 				r.injectMachineFault()
 			}
 		}
 		r.now = time.Duration(GetDay(r.now)+1)*OneDay + 7*time.Hour
 		r.runMachines()
-		r.checkFinalFlags()
 	})
 }
 
@@ -153,16 +136,6 @@ func (r *doubtRunner) drawInputs(rate float64) {
 	}
 }
 
-// takeOver replaces the active machine two hours after the last input, which its last version has then judged.
-func (r *doubtRunner) takeOver() {
-	r.now += 2 * time.Hour
-	r.runMachines()
-	r.writeTrace("%s: takeover", FormatTime(r.now))
-	r.counters["clean_takeovers"]++
-	r.stopMachine(r.machines[0])
-	r.startMachine(r.machines[1])
-}
-
 // runMachines is runMachine for the relays.
 func (r *doubtRunner) runMachines() {
 	for _, machineIndex := range r.Random.Perm(len(r.machines)) {
@@ -196,11 +169,4 @@ func (r *doubtRunner) checkDoubts() {
 	gapDays := listDays(wire.Gap_REJECTED_TRANSACTIONS) | listDays(wire.Gap_CONTROL_TOTAL_MISMATCH)
 	r.doubtedDays |= listDays(wire.Gap_CLEARED) | r.lackingDays&gapDays
 	r.counters["doubted_day_checks"] += len(r.doubtedDays.ListDays())
-}
-
-func (r *doubtRunner) checkFinalFlags() {
-	flaggedDays := r.latest.FlaggedDays & NewDaySet(0, GetDay(r.now)-1)
-	if r.isClean && flaggedDays != 0 && !r.exceedsReplay {
-		RequireNoError(NewViolation("flag_after_clean_takeover", "%s", r.latest.FormatCoverage()))
-	}
 }

@@ -42,8 +42,8 @@ type machine struct {
 	resumeTime, reconnectTime time.Duration
 }
 
-// failoverRunner generates and executes one history of a store with lanes and two gateways. No election limits it:
-// either gateway starts and stops at any time.
+// failoverRunner is the base of the histories of a store with lanes and two gateways that share no directory, as
+// after a loss. Either starts and stops at any time. test/store has the takeovers from a mirror.
 type failoverRunner struct {
 	*runner
 	*Tills
@@ -60,8 +60,6 @@ type failoverRunner struct {
 	checkChange func(previous, current *Version)
 	// lacksOracle is set if the journal is empty, and the history checks its versions itself.
 	lacksOracle bool
-	// exceedsReplay is set once mayExceedReplay has held.
-	exceedsReplay bool
 	// written has the transactions that the writer of some saved version had received.
 	written       map[*Transaction]bool
 	observedCells PushObserver
@@ -84,28 +82,6 @@ func newFailoverRunner(seed uint64, trace io.Writer) *failoverRunner {
 		r.outboxes[index].laneID = getLaneCatalog().Stores[0].Lanes[index].ID
 	}
 	return r
-}
-
-func (r *failoverRunner) runHistory() error {
-	const faultPeriod = outboxRetention + 2*Window
-	return CatchFailure(func() {
-		r.startMachine(r.machines[0])
-		for r.now < faultPeriod+maxOutage+OneDay {
-			interval := r.PickDuration(PickOne(r.Random, time.Hour, maxStepInterval, maxStepInterval))
-			r.now += interval
-			r.addReceipts(min(interval, 40*time.Minute))
-			for _, index := range r.Random.Perm(len(r.machines)) {
-				r.runMachine(r.machines[index])
-			}
-			if r.now >= faultPeriod {
-				r.faultRate, r.pushLossRate = 0, 0
-			}
-			for r.DrawEvent(r.faultRate) {
-				r.injectMachineFault()
-			}
-		}
-		r.finishHistory()
-	})
 }
 
 func (r *failoverRunner) addReceipts(period time.Duration) {

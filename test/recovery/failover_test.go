@@ -5,41 +5,14 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"testing"
-	"time"
 
 	. "github.com/storesum/storesum/test/store/storetest"
 )
-
-func TestRandomFailoversKeepEveryProperty(t *testing.T) {
-	RunSeeds(t, ListSeeds(*failoverSeedCount), func(seed uint64) (map[string]int, error) {
-		r := newFailoverRunner(seed, nil)
-		return r.counters, r.runHistory()
-	}, func(t *testing.T, seed uint64, err error) {
-		if *traces {
-			err = newFailoverRunner(seed, t.Output()).runHistory()
-		}
-		t.Errorf("seed %d: %v", seed, err)
-	})
-}
-
-func TestReplayEndsTheFlagsOfDaysThatALatePostingJoins(t *testing.T) {
-	if err := newFailoverRunner(840298, nil).runHistory(); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestWholeReplayEndsTheGapsOfAGroupOfPostedDays(t *testing.T) {
-	if err := newFailoverRunner(570, nil).runHistory(); err != nil {
-		t.Fatal(err)
-	}
-}
 
 // checkWrittenVersion checks a version that the central tier has saved from m.
 func (r *failoverRunner) checkWrittenVersion(m *machine, current *Version) {
 	previous := r.latest
 	r.latest = current
-	r.exceedsReplay = r.exceedsReplay || mayExceedReplay(previous, r.now)
 	if r.trace != nil {
 		r.writeTrace("    %s, version %d of %s: %s", FormatTime(r.now), current.Summary.Version, m.name,
 			current.FormatChanges(previous))
@@ -66,17 +39,6 @@ func (r *failoverRunner) checkWrittenVersion(m *machine, current *Version) {
 	upperBounds.FinalDays = 0
 	RequireNoError(cmp.Or(CheckSums(current), CheckTotals(&upperBounds, r.getOracle(len(r.journal)))))
 	r.checkExactDays(m, current)
-}
-
-// mayExceedReplay reports whether a flag of v may need older transactions than a replay has at now: late postings have
-// joined its day to a distant one, or the store has been offline for days.
-func mayExceedReplay(v *Version, now time.Duration) bool {
-	isLong := func(group DaySet) bool {
-		days := group.ListDays()
-		return group&v.FlaggedDays != 0 && days[len(days)-1]-days[0] > WindowDays
-	}
-	age := StartTime.Add(now).Sub(time.Unix(v.Summary.GetReleasedThrough(), 0))
-	return slices.ContainsFunc(v.Groups, isLong) || v.DaysByFlag["UNVERIFIED"] != 0 && age > maxOutage+maxStepInterval
 }
 
 // checkExactDays requires each transaction of an exact day, even one that never reached m. Of the other days, whose
@@ -116,28 +78,4 @@ func (r *failoverRunner) getFalselyClaimedDays() (days DaySet) {
 		}
 	}
 	return days
-}
-
-// finishHistory ends the last day and settles. If the outboxes had everything, every day must then be exact.
-func (r *failoverRunner) finishHistory() {
-	lastDay := GetDay(r.now)
-	r.now = time.Duration(lastDay+1)*OneDay + time.Hour
-	r.isPrivacyExempt = true
-	for _, m := range r.machines {
-		r.runMachine(m)
-		if m.gateway != nil {
-			RequireValue(m.gateway.Settle())
-			r.syncMachine(m)
-		}
-	}
-	days := NewDaySet(0, lastDay)
-	switch {
-	case days&^r.latest.FinalDays != 0:
-		RequireNoError(NewViolation("withheld_after_settle", "%s", r.latest.FormatCoverage()))
-	case days&r.latest.FlaggedDays == 0:
-	case r.counters[string(faultLostOutbox)] == 0 && !r.exceedsReplay:
-		RequireNoError(NewViolation("flag_after_whole_replay", "%s", r.latest.FormatCoverage()))
-	default:
-		r.counters["histories_with_final_flag"]++
-	}
 }

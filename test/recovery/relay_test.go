@@ -28,7 +28,6 @@ type relay struct {
 	laneID        string
 	lines         []relayLine
 	firstSequence uint64
-	doubts        string
 }
 
 func buildLine(t *Transaction) pos.Line {
@@ -53,7 +52,6 @@ func (o *relay) deliverBatch(m *machine, now time.Duration, maxLineCount int) {
 	cursor := RequireValue(m.gateway.IngestLane(protocol.Header{Lane: o.laneID}, nil)).Lane
 	header := protocol.Header{
 		Lane: o.laneID, Outbox: "relay", First: cursor.NextSequence, Version: protocol.Version, CopyCount: 2,
-		Doubts: o.doubts,
 	}
 	if cursor.Outbox != header.Outbox || cursor.NextSequence < o.firstSequence {
 		header.First, header.IsRestart = o.firstSequence, true
@@ -73,9 +71,5 @@ func (o *relay) deliverBatch(m *machine, now time.Duration, maxLineCount int) {
 	report := RequireValue(m.gateway.IngestLane(header, lines))
 	if report.IsOutOfSequence {
 		RequireNoError(NewViolation("wrong_cursor", "the reply to %+v is %+v", header, report))
-	}
-	o.doubts = report.Doubts
-	if o.doubts != header.Doubts {
-		o.deliverBatch(m, now, 0)
 	}
 }

@@ -43,9 +43,6 @@ func pickActions(tills *Tills, isOrdinary bool) []action {
 		actions = append(actions, otherActions...)
 	}
 	actions = slices.DeleteFunc(actions, func(action) bool { return !tills.DrawEvent(share) })
-	if slices.Contains(actions, inputLaneEdit) { // See TestLossOfBothTiersFlagsTheDaysOfADeletedLane.
-		actions = slices.DeleteFunc(actions, func(a action) bool { return a == faultBothTiers })
-	}
 	if slices.Contains(actions, faultOldDisks) || slices.Contains(actions, faultOldCentral) ||
 		slices.Contains(actions, faultBothTiers) {
 		actions = append(actions, actionSnapshot)

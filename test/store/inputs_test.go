@@ -114,11 +114,11 @@ func (r *runner) resubmitConflicts() {
 	}
 }
 
-// repeatUntilCopied sends request again after the lanes' next batches, as the server does.
+// repeatUntilCopied sends request again after a sync, as the server of a gateway without a current standby does.
 func (r *runner) repeatUntilCopied(request func() (gateway.IngestReport, error)) gateway.IngestReport {
 	report, err := request()
 	if errors.Is(err, gateway.ErrMarkNotCopied) {
-		r.deliverLanes(rand.New(rand.NewPCG(0, 0)))
+		r.syncCentral(nil)
 		report, err = request()
 	}
 	if !errors.Is(err, gateway.ErrMarkNotCopied) {
@@ -185,10 +185,10 @@ func (r *runner) sendTotals(day int) {
 	}
 }
 
-// sendDailyTotals also follows each loss that the lanes cannot disprove, since totals end its flags only within one
+// sendDailyTotals also follows each loss, since totals end its flags only within one
 // correction window. It repeats the totals of a day whose return a later void has reversed.
 func (r *runner) sendDailyTotals() {
-	needsTotals := r.hasLostOutbox || r.hasLostDisks && (r.HasWatcher || r.counters["conflicts"] > 0)
+	needsTotals := r.hasLostOutbox || r.hasLostDisks
 	if r.isUnsynced || !r.HasDailyTotals && !needsTotals && len(r.sentRefunds) == 0 {
 		return
 	}

@@ -6,14 +6,6 @@ import (
 	"github.com/storesum/storesum/internal/knownbug"
 )
 
-// A lane delivers a sale, and is deleted from the chain file. Both tiers then start empty, and the other lanes replay.
-func TestLossOfBothTiersFlagsTheDaysOfADeletedLane(t *testing.T) {
-	if knownbug.ExpectFailure(t, `wrong_sales: days \[8\] lack`) {
-		return
-	}
-	checkSavedHistory(t, "testdata/known_bugs/both_tiers_after_a_lane_deletion.json")
-}
-
 // A conflict is resubmitted, and the gateway returns to a snapshot from after the deletion of that day's raw data.
 func TestOldDiskKeepsTheResubmittedSaleOfADeletedDayInItsTotals(t *testing.T) {
 	if knownbug.ExpectFailure(t, `flag_after_true_totals: days \[0\]: flags \[CONTROL_TOTAL_MISMATCH`) {

@@ -1,7 +1,6 @@
 package balance
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -14,18 +13,10 @@ type DayFacts struct {
 	HasEvidence bool
 	// AwaitsReplay is set while a replay that needs no operator has yet to end. It can stop between a sale and its void.
 	AwaitsReplay bool
-	// HasTotals is set if control totals decide that, and not the lanes.
+	// HasTotals is set if control totals decide that, and not a closure.
 	HasTotals bool
 	// IsCleared is set if the operator has accepted the day with the transactions that it has now.
 	IsCleared bool
-	// IsCovered is set if every lane has reported the whole day.
-	IsCovered bool
-	// IsSettled is set if the adopted version had the day exact, and too old for a lane to change.
-	IsSettled bool
-	// WasCurrent is set if the adopted version had every lane's lines of the day so far, and no doubt about it.
-	WasCurrent bool
-	// HasAllVerdicts is set if the log books as a refund each void of the day that an earlier gateway has.
-	HasAllVerdicts bool
 	// SaleCount counts the log's sales, including the cancelled ones.
 	SaleCount int64
 	// IsFinal is set if the day's refunds can leave in this release.
@@ -34,12 +25,8 @@ type DayFacts struct {
 	IsDeleted bool
 	// DeletedSales sums the sales among that data.
 	DeletedSales Amounts
-	// IsPartlyLost is set if the cells have all of the day, and the log may have lost any of its records, such as a void.
-	IsPartlyLost bool
 	// HasUnlinkedReturn and HasUnlinkedVoid are set if such a transaction names an original that the log lacks.
 	HasUnlinkedReturn, HasUnlinkedVoid bool
-	// WindowDays is the correction window of the day's refunds, or 0 for that of Reconcile.
-	WindowDays int
 }
 
 // Corrections has, by the day that books them, amounts that have left the balance. The caller makes them pending.
@@ -108,15 +95,11 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 		}
 	}
 	r.wholeSince = max(l.FindLastUnprovenDay()+1, l.LinkableSince)
-	r.compareSettledGroups()
-	r.wholeSince = max(l.FindLastUnprovenDay()+1, r.wholeSince)
 	r.flagDependentDays()
 	for _, g := range l.Groups {
 		// The log has a sale or a refund that the cells lack, such as imported history.
 		hasNewRefund := g.Balance.Paid.Cents > 0 && (g.HasArrival || g.HasRecord)
-		hasNewSale := g.Balance.Footfall > 0 &&
-			slices.ContainsFunc(g.Days, func(day cell.Day) bool { return !getFacts(day).IsPartlyLost })
-		if hasNewSale || hasNewRefund && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
+		if g.Balance.Footfall > 0 || hasNewRefund && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
 			r.flagGroup(g)
 		}
 		awaitsReplay := slices.ContainsFunc(g.UnprovenDays, func(day cell.Day) bool { return getFacts(day).AwaitsReplay })
@@ -180,9 +163,8 @@ func (l *Ledger) BeginDoubt(isDeleted func(cell.Day) bool, firstRetainedDay cell
 // mayLackOriginals reports whether an original that a refund of day names can be of a day that is not whole. A void
 // still finds its original on the day after the window.
 func (r *reconciliation) mayLackOriginals(day cell.Day) bool {
-	facts := r.getFacts(day)
-	firstDay := day - cmp.Or(cell.Day(facts.WindowDays), r.windowDays)
-	if facts.HasUnlinkedVoid {
+	firstDay := day - r.windowDays
+	if r.getFacts(day).HasUnlinkedVoid {
 		firstDay--
 	}
 	return max(firstDay, 0) < r.wholeSince
@@ -261,17 +243,15 @@ func (r *reconciliation) correctSalesAndPaid(g *group) {
 }
 
 // correctSaleDates moves refunds to the days of their sales, and ends the flags of the known groups. What those gain in
-// all leaves the latest group that stays flagged. Without one, every group that would change waits with a flag. The
-// cells of a refuted group may be right, so no group takes a remainder until that is proven.
+// all leaves the latest group that stays flagged. Without one, every group that would change waits with a flag.
 func (r *reconciliation) correctSaleDates() {
 	var known []*group
 	var source *group
 	var remainder Amounts
-	isDisputed := slices.ContainsFunc(r.Groups, func(g *group) bool { return g.IsRefuted && !g.isProven() })
 	for _, g := range r.Groups {
 		if r.isKnown(g) {
 			known, remainder.Refunds = append(known, g), remainder.Refunds.Subtract(g.Balance.Refunds)
-		} else if g.IsFlagged && !isDisputed && r.isFinal(g) && (source == nil || g.getLastDay() > source.getLastDay()) {
+		} else if g.IsFlagged && r.isFinal(g) && (source == nil || g.getLastDay() > source.getLastDay()) {
 			source = g
 		}
 	}
@@ -287,7 +267,6 @@ func (r *reconciliation) correctSaleDates() {
 	for _, g := range known {
 		if source == nil && !remainder.Refunds.IsZero() && !g.Balance.Refunds.IsZero() {
 			r.flagGroup(g)
-			g.IsRefuted = g.IsRefuted || isDisputed
 			continue
 		}
 		r.corrections.takeFromBalance(g, Amounts{Refunds: g.Balance.Refunds})

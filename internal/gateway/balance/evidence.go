@@ -20,16 +20,12 @@ type requirement struct {
 	UnmatchedPaidCents int64 `json:"unmatched_paid_cents,omitempty"`
 	// CancellableCents is the most that the log's voids of same-day sales can have added besides.
 	CancellableCents int64 `json:"cancellable_cents,omitempty"`
-	// CancellableAmounts are those voids, and PaidAmounts the log's refunds paid. Both describe single records, and are
-	// kept only until the group is proven or a record is deleted.
-	CancellableAmounts []basket.Amount `json:"cancellable_amounts,omitempty"`
-	PaidAmounts        []basket.Amount `json:"paid_amounts,omitempty"`
+	// PaidAmounts are the log's refunds paid. They describe single records, and are kept only until the group is proven
+	// or a record is deleted.
+	PaidAmounts []basket.Amount `json:"paid_amounts,omitempty"`
 	// Excess is the effects of the log minus the adopted amounts.
 	Excess Amounts `json:"excess,omitzero"`
 	Shortfall
-	// IsCompared is set once compareSettledGroups has had the group, and IsRefuted is for ListRefutedDays.
-	IsCompared bool `json:"is_compared,omitempty"`
-	IsRefuted  bool `json:"is_refuted,omitempty"`
 }
 
 // Shortfall is what the log lacks of the adopted cells of a group although each of its days has evidence.
@@ -86,7 +82,7 @@ func (l *Ledger) AddPossibleRefund(day cell.Day, amount basket.Amount, isCancell
 	switch g, cents := l.findGroup(day), amount.Cents; {
 	case g == nil || g.UnmatchedPaidCents <= 0:
 	case isCancellable:
-		g.CancellableCents, g.CancellableAmounts = g.CancellableCents+max(cents, 0), append(g.CancellableAmounts, amount)
+		g.CancellableCents += max(cents, 0)
 	default:
 		g.UnmatchedPaidCents -= max(cents, 0)
 	}
@@ -109,9 +105,6 @@ func (r *reconciliation) applyEvidence(g *group) {
 	remaining := slices.DeleteFunc(slices.Clone(g.UnprovenDays), hasEvidence)
 	if len(remaining) == 0 {
 		g.Shortfall = r.findShortfall(g)
-		if g.Shortfall == (Shortfall{}) && r.needsRefundedVoids(g) && !g.hasRefundedVoids() {
-			g.PaidCents = g.UnmatchedPaidCents
-		}
 	}
 	if g.Shortfall == (Shortfall{}) {
 		g.UnprovenDays, r.hasChanged = remaining, true
@@ -119,59 +112,19 @@ func (r *reconciliation) applyEvidence(g *group) {
 }
 
 func (r *reconciliation) findShortfall(g *group) Shortfall {
-	saleCount, paidCents := g.MinSaleCount, g.UnmatchedPaidCents
+	saleCount, paidCents := g.MinSaleCount, g.UnmatchedPaidCents-g.CancellableCents
 	sales := basket.Amount{Cents: max(g.UnmatchedSales.Cents, 0), Units: max(g.UnmatchedSales.Units, 0)}
-	// If the cells had every lane's sales and the log has the same, they booked no cancellation as a refund.
-	hasSameSales, hasUnknownRefund := g.Excess.SelectSales() == Amounts{}, false
-	// Nor did they if the log repeats every refunded void. Equal net sales outweigh that, as in listRebookings.
-	hasSameBookings := g.Excess.Sales != g.Excess.Paid
 	for _, day := range g.Days {
 		facts := r.getFacts(day)
 		saleCount -= facts.SaleCount
 		if facts.HasTotals { // An export can count units in another way than the till.
 			sales.Units = 0
 		}
-		hasSameSales = hasSameSales && (g.WasReleased && facts.IsCovered || facts.WasCurrent)
-		hasSameBookings = hasSameBookings && facts.HasAllVerdicts && !facts.HasTotals
-		hasUnknownRefund = hasUnknownRefund || facts.HasUnlinkedVoid
-	}
-	switch {
-	case hasUnknownRefund: // No correction of the refunds paid leaves while that void awaits its original.
-		paidCents = 0
-	case !hasSameSales && !hasSameBookings:
-		paidCents -= g.CancellableCents
-	}
-	return Shortfall{SaleCount: max(saleCount, 0), Sales: sales, PaidCents: max(paidCents, 0)}
-}
-
-// needsRefundedVoids reports whether only lanes prove g, and its refunds paid reach the adopted ones only if those
-// include voids that the log has cancelled.
-func (r *reconciliation) needsRefundedVoids(g *group) bool {
-	return g.UnmatchedPaidCents > 0 && !slices.ContainsFunc(g.Days, func(day cell.Day) bool {
-		facts := r.getFacts(day)
-		return facts.HasTotals || facts.HasUnlinkedVoid
-	})
-}
-
-// hasRefundedVoids reports whether the adopted refunds paid are exactly some of those voids and of the log's refunds. A
-// void is refunded whole, so a larger one explains no smaller amount. A search is bounded, so it tries the voids alone
-// first.
-func (g *group) hasRefundedVoids() bool {
-	if g.Excess.Sales == g.Excess.Paid { // The footfall then gives the number of voids, which shortens the search.
-		_, rebookings := g.listRebookings()
-		if _, found := findVoidSubset(g.Excess, rebookings, Amounts.SelectSales); found {
-			return true
+		if facts.HasUnlinkedVoid { // No correction of the refunds paid leaves while that void awaits its original.
+			paidCents = 0
 		}
 	}
-	var terms []Amounts
-	for _, amount := range g.CancellableAmounts {
-		terms = append(terms, Amounts{Paid: amount})
-	}
-	if _, found := findVoidSubset(g.Excess, terms, Amounts.selectPaid); found {
-		return true
-	}
-	_, found, _ := findPaidSubset(g.Excess, append(terms, g.listRefundRemovals()...))
-	return found
+	return Shortfall{SaleCount: max(saleCount, 0), Sales: sales, PaidCents: max(paidCents, 0)}
 }
 
 // listRefundRemovals returns, for each refund of the log, what the adopted cells lack if it is new to them.
@@ -183,6 +136,6 @@ func (g *group) listRefundRemovals() (removals []Amounts) {
 }
 
 func (r *reconciliation) forgetRefundAmounts(g *group) {
-	r.hasChanged = r.hasChanged || len(g.CancellableAmounts)+len(g.PaidAmounts) > 0
-	g.CancellableAmounts, g.PaidAmounts = nil, nil
+	r.hasChanged = r.hasChanged || len(g.PaidAmounts) > 0
+	g.PaidAmounts = nil
 }

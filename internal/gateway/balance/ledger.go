@@ -53,8 +53,6 @@ type group struct {
 	// UnprovenDays may have transactions that the log lacks.
 	UnprovenDays []cell.Day `json:"unproven_days,omitempty"`
 	Balance      Amounts    `json:"balance,omitzero"`
-	// Counted sums the arguments of AddCounted.
-	Counted Amounts `json:"counted,omitzero"`
 	requirement
 	// PromptVoids and NegativeEffects describe single records of the log, and are deleted with them.
 	PromptVoids     []promptVoid `json:"prompt_voids,omitempty"`
@@ -146,17 +144,7 @@ func (l *Ledger) JoinDays(first, second cell.Day) {
 // AddCounted records amounts of day that are in the cells or pending, and have not come from the log.
 func (l *Ledger) AddCounted(day cell.Day, counted Amounts) {
 	g := l.ensureGroup(day)
-	g.Balance, g.Excess, g.Counted = g.Balance.Subtract(counted), g.Excess.Subtract(counted), g.Counted.Add(counted)
-}
-
-// SumGain returns what the log has more than the adopted cells of the group of day, apart from the booking of voids.
-// getAmounts sums the log's transactions of a day, in the balance or not.
-func (l *Ledger) SumGain(day cell.Day, getAmounts func(cell.Day) Amounts) (gain Amounts) {
-	g := l.ensureGroup(day)
-	for _, member := range g.Days {
-		gain = gain.Add(getAmounts(member))
-	}
-	return g.addRebookings(gain).Subtract(g.Counted)
+	g.Balance, g.Excess = g.Balance.Subtract(counted), g.Excess.Subtract(counted)
 }
 
 // AddEffect records the effect on day of a log record that the adopted cells may hold. isArrival is false for a record

@@ -1,8 +1,8 @@
 package balance
 
 // A void that is dated before its sale's hour closes is a cancellation or a refund, depending on whether a release came
-// between the two. Both are right, and the net sales are equal. A replay repeats that booking if an outbox has
-// saved it. The ledger books any other such void as the sums of the adopted cells show.
+// between the two. Both are right, and the net sales are equal. The ledger books it as the sums of the
+// adopted cells show.
 
 import (
 	"cmp"
@@ -24,8 +24,6 @@ type promptVoid struct {
 	// IsRefund is its booking in the log, and IsRebooked is set if the balance has the other.
 	IsRefund   bool `json:"is_refund,omitempty"`
 	IsRebooked bool `json:"is_rebooked,omitempty"`
-	// HasVerdict is set if some gateway has booked it as the log does.
-	HasVerdict bool `json:"has_verdict,omitempty"`
 }
 
 // getRebooking returns what the other booking adds to that of the log.
@@ -41,12 +39,6 @@ func (v promptVoid) getRebooking() Amounts {
 func (l *Ledger) AddPromptVoid(day cell.Day, amount basket.Amount, isRefund bool) {
 	g := l.ensureGroup(day)
 	g.PromptVoids = append(g.PromptVoids, promptVoid{Amount: amount, IsRefund: isRefund})
-}
-
-// AddRefundedVoid is AddPromptVoid for a refund that repeats the booking of an earlier gateway.
-func (l *Ledger) AddRefundedVoid(day cell.Day, amount basket.Amount) {
-	g := l.ensureGroup(day)
-	g.PromptVoids = append(g.PromptVoids, promptVoid{Amount: amount, IsRefund: true, HasVerdict: true})
 }
 
 // RemovePromptVoid follows AddEffect for the undo of such a void.
@@ -79,24 +71,16 @@ func (g *group) sumRebookedRefunds() (sum Amounts) {
 	return sum
 }
 
-// listRebookings returns the voids that may have the other booking, as indexes and as what that adds. A verdict can be
-// that of a gateway whose cells were never saved, but only equal net sales outweigh it: a new sale can equal a void.
-func (g *group) listRebookings() (voidIndexes []int, rebookings []Amounts) {
-	for index, void := range g.PromptVoids {
-		if !void.HasVerdict || g.Excess.Sales == g.Excess.Paid {
-			voidIndexes, rebookings = append(voidIndexes, index), append(rebookings, void.getRebooking())
-		}
-	}
-	return voidIndexes, rebookings
-}
-
 // rebookVoids selects the voids whose other booking makes the log's sales equal the adopted ones or, once the log is
 // whole, its refunds paid apart from some new ones. If no sum shows them, the selection stays.
 func (r *reconciliation) rebookVoids(g *group) {
 	if len(g.PromptVoids) == 0 || r.findShortfall(g).SaleCount > 0 {
 		return
 	}
-	voidIndexes, rebookings := g.listRebookings()
+	var rebookings []Amounts
+	for _, void := range g.PromptVoids {
+		rebookings = append(rebookings, void.getRebooking())
+	}
 	indexes, found := findVoidSubset(g.Excess, rebookings, Amounts.SelectSales)
 	paid := g.Excess.selectPaid()
 	for _, index := range indexes {
@@ -114,7 +98,7 @@ func (r *reconciliation) rebookVoids(g *group) {
 		indexes, found = g.findRebookingsBesideRefunds(rebookings)
 	}
 	for index, void := range g.PromptVoids {
-		if isRebooked := slices.Contains(indexes, slices.Index(voidIndexes, index)); found && isRebooked != void.IsRebooked {
+		if isRebooked := slices.Contains(indexes, index); found && isRebooked != void.IsRebooked {
 			g.setRebooked(index, isRebooked)
 			r.hasChanged = true
 		}

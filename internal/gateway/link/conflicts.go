@@ -83,8 +83,7 @@ func (l *Linker) findInheritedVoids(original *Record) (VoidState, error) {
 	for _, r := range records {
 		if r.IsUndo {
 			state.removeUndone(r)
-		} else if meant := SelectOriginal(originals, r.Time); !r.IsDerived() && meant != nil && meant.ID == original.ID &&
-			!l.keepsOwnLines(r, original) {
+		} else if meant := SelectOriginal(originals, r.Time); !r.IsDerived() && meant != nil && meant.ID == original.ID {
 			state.Time = min(state.Time, r.Time)
 			if r.HasOwnLines() {
 				state.effects = append(state.effects, r)

@@ -41,10 +41,6 @@ type Store interface {
 	MayBeAdopted(r *Record) bool
 	// MayBeReplayed reports whether r may be adopted, and an outbox supplies it to every disk.
 	MayBeReplayed(r *Record) bool
-	// WasRefunded reports whether some gateway has booked void, a prompt void of sale, as a refund.
-	WasRefunded(void, sale *Record) bool
-	// WasOriginalDeleted reports whether the gateway that first had refund had deleted original by then.
-	WasOriginalDeleted(refund, original *Record) bool
 	// IsExpired reports whether the hourly cells of day are gone, so that no new refund can revise them.
 	IsExpired(day cell.Day) bool
 	// ListWaitingVoidTimes returns the times, in Unix seconds, of the unsaved voids that wait for originalID.

@@ -15,7 +15,7 @@ import (
 // does not depend on when either arrives.
 func (l *Linker) IsInWindow(refund, sale *Record) bool {
 	return !precedesSale(refund, sale) && sale.Time >= l.store.GetEarliestSaleTime(refund.Time) &&
-		(!l.store.IsExpired(sale.Day) || l.store.MayBeAdopted(refund)) && !l.store.WasOriginalDeleted(refund, sale)
+		(!l.store.IsExpired(sale.Day) || l.store.MayBeAdopted(refund))
 }
 
 // precedesSale reports whether refund is dated earlier than a till with a wrong clock would date a refund of sale.

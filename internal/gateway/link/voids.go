@@ -38,11 +38,6 @@ func (r *Record) HasOwnLines() bool {
 	return r.Kind == KindVoid && !r.IsDerived() && r.SaleSequence == 0 && len(r.Lines) > 0
 }
 
-// keepsOwnLines reports whether void stays a return of its own lines, although a replay has brought original back.
-func (l *Linker) keepsOwnLines(void, original *Record) bool {
-	return void.HasOwnLines() && l.store.WasOriginalDeleted(void, original)
-}
-
 // FindVoidRecords returns the voids that name OriginalID, and the records derived from them, oldest first.
 func (l *Linker) FindVoidRecords(originalID string) ([]*Record, error) {
 	idHash := HashID(originalID)
@@ -69,7 +64,6 @@ func (l *Linker) FindVoid(original *Record) (VoidState, error) {
 				state.reinstated = r
 			}
 		case PrecedesOriginal(r, original) && (!isLater || r.HasOwnLines()):
-		case l.keepsOwnLines(r, original):
 		default:
 			// A void that was sent with a conflict's suffix is unambiguous, unlike the other voids and their effects.
 			isAmbiguous := original.SuffixBytes == 0 || r.SuffixBytes > 0
@@ -257,8 +251,7 @@ func (l *Linker) IsPromptVoid(void, sale *Record) bool {
 
 // mayCancel reports whether void can cancel sale. Adopted cells hold no void after their horizon.
 func (l *Linker) mayCancel(void, sale *Record) bool {
-	return l.IsPromptVoid(void, sale) && (l.store.MayBeAdopted(void) || !l.store.MayBeAdopted(sale)) &&
-		!l.store.WasRefunded(void, sale)
+	return l.IsPromptVoid(void, sale) && (l.store.MayBeAdopted(void) || !l.store.MayBeAdopted(sale))
 }
 
 // BuildUndo returns the record that reverses effect, a refund.

@@ -9,7 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway"
 )
 
-// A request waits markCopyTimeout for a copy of its days' mark or gap. An idle outbox reports every 10 seconds.
+// A request waits markCopyTimeout for a copy of its days' mark or gap.
 const markCopyTimeout, markPollInterval = 15 * time.Second, 100 * time.Millisecond
 
 // retryUntilCopied repeats attempt, for up to markCopyTimeout, while it lacks only the copy of a mark or gap.
