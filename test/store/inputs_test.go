@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/storesum/storesum/internal/chain"
