@@ -18,6 +18,10 @@ func (e *engine) matchAdoptedAmounts(r, sale *link.Record) error {
 		current.AddPossibleSale(r.Day, r.Lines)
 	case r.Kind == link.KindSale:
 		current.AddNewSale(r.Day)
+		// The lost gateway may have rejected this line, even if its day was too old to change.
+		if current.IsLogApplied && r.Time <= current.Horizon && e.hasLanes(r.Day) && !current.IsProven(r.Day) {
+			current.FlagDay(r.Day)
+		}
 	case !current.mayHold(r) || r.IsUndo || r.IsCopy && !r.ReplacesLost:
 	case r.Kind == link.KindReturn || r.Kind == link.KindReturnVoid || r.HasOwnLines():
 		current.AddPossibleRefund(r.Day, r.SumLines(), false)

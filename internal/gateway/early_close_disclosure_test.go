@@ -106,7 +106,7 @@ func runNightWithTakeovers(t *testing.T, closesEarly bool, takeoverTimes []time.
 	return s
 }
 
-func TestIdleReleaseAfterATakeoverWithholdsASaleThatFollowsAnEarlyClose(t *testing.T) {
+func TestIdleReleaseAfterALossWithholdsASaleThatFollowsAnEarlyClose(t *testing.T) {
 	for name, takeoverTimes := range map[string][]time.Duration{
 		"before the upload":       {oneDay + 15*time.Minute},
 		"after the upload":        {oneDay + 30*time.Minute},

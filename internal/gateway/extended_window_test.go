@@ -35,7 +35,7 @@ func TestIdleReleaseWithholdsASaleOfAnExtendedLateWindow(t *testing.T) {
 	runExtendedLateWindow(t, false).requireCentralFootfall(80)
 }
 
-func TestIdleReleaseAfterATakeoverWithholdsASaleOfAnExtendedLateWindow(t *testing.T) {
+func TestIdleReleaseAfterALossWithholdsASaleOfAnExtendedLateWindow(t *testing.T) {
 	if knownbug.ExpectFailure(t, `the central footfall is 81, expected 80`) {
 		return
 	}

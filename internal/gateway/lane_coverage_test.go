@@ -245,3 +245,14 @@ func TestPendingInputUncoversItsDay(t *testing.T) {
 	s.requireGaps("missing_lane 0..0")
 	s.requireHealed()
 }
+
+func TestLossFlagsOnlyTheWindowOnceEveryLaneHasReplayed(t *testing.T) {
+	s := newLaneStore(t)
+	for day := range time.Duration(41) {
+		s.tradeInBothLanes(day*oneDay + 9*time.Hour)
+	}
+	s.syncAsNewProcess()
+	s.recoverAt(40*oneDay + 13*time.Hour)
+	s.requireUnverifiedDays("9..40")
+	s.requireHealed()
+}

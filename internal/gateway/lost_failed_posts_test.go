@@ -5,8 +5,7 @@ import (
 	"time"
 )
 
-// The standby has no poll from after the failure, or runs 0.5.0, which ignores the failed days.
-func TestTakeoverWithoutAPollFlagsAFailedDirectPost(t *testing.T) {
+func TestLossFlagsAFailedDirectPost(t *testing.T) {
 	s := newSyncedLaneStore(t)
 	s.reportUntil(directPostTime+30*time.Minute, s.a, s.b)
 	s.failDirectPost(newReturn("return", firstLaneSaleID, directPostTime, 100))

@@ -19,16 +19,16 @@ func TestTakeoverAddsManySmallRefundsBesideARefundedVoid(t *testing.T) {
 	requireBookingBesideReturns(t, true, 40)
 }
 
-func TestReplayWithoutVerdictsKeepsARefundedVoidBesideManyNewRefunds(t *testing.T) {
+func TestReplayKeepsARefundedVoidBesideManyNewRefunds(t *testing.T) {
 	requireBookingBesideReturns(t, false, 140)
 }
 
-func TestReplayWithoutVerdictsAddsManySmallRefundsBesideARefundedVoid(t *testing.T) {
+func TestReplayAddsManySmallRefundsBesideARefundedVoid(t *testing.T) {
 	requireBookingBesideReturns(t, false, 40)
 }
 
 // Two of the late returns sum to the refunded voids, in cents and in units.
-func TestReplayWithoutVerdictsKeepsARefundedVoidBesideEqualRefunds(t *testing.T) {
+func TestReplayKeepsARefundedVoidBesideEqualRefunds(t *testing.T) {
 	if knownbug.ExpectFailure(t, `SalesCents:21807 .* after the takeover, expected .SalesCents:22411`) {
 		return
 	}

@@ -147,6 +147,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 		deleted := e.state.Deleted[day]
 		return balance.DayFacts{
 			AwaitsReplay: e.hasLanes(day) && !e.state.Lanes.hasClaim(),
+			IsReplayed:   e.isCoveredUntil(day, e.state.Lanes.LossTime),
 			DeletedSales: toSalesAmounts(deleted.Sales),
 			HasEvidence:  !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
 			HasTotals:    e.state.ControlTotals[day].canVerify(),

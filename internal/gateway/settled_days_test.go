@@ -226,7 +226,7 @@ func TestTakeoverAppliesNoVoidThatHadLackedItsDeletedSale(t *testing.T) {
 	checkVoidsOfDeletedSales(t, true)
 }
 
-func TestReplayWithoutVerdictsAppliesNoVoidOfADeletedSale(t *testing.T) {
+func TestReplayAppliesNoVoidOfADeletedSale(t *testing.T) {
 	checkVoidsOfDeletedSales(t, false)
 }
 

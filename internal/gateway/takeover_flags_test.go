@@ -40,7 +40,7 @@ func TestTakeoverKeepsABusyDayWithManyRefundedVoidsExact(t *testing.T) {
 	requireExactTakeover(t, voidedDay{[]int64{5003, 7011, 9029, 11047}, 150, 200, true, false})
 }
 
-func TestTakeoverFindsManyRefundedVoidsWithoutTheirVerdicts(t *testing.T) {
+func TestReplayFindsManyRefundedVoids(t *testing.T) {
 	for _, refundedCents := range [][]int64{
 		{5003, 7011, 9029, 11047}, {503, 611, 629, 747, 755, 790}, {40, 90, 520, 611, 700, 1300, 1999, 2500, 4100, 9000},
 	} {

@@ -10,7 +10,7 @@ import (
 )
 
 // See journal/bugs/takeover-counts-resolved-rejections.md.
-func TestTotalsVerifyTheDayOfAResolvedRejectionWithoutVerdicts(t *testing.T) {
+func TestTotalsVerifyTheDayOfAResolvedRejectionAfterALoss(t *testing.T) {
 	if knownbug.ExpectFailure(t, `differ by map\[footfall:-1 sales_cents:-500\]`) {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A version also lists a closed day as withheld, for each of these causes.
-func TestIdleReleaseAfterATakeoverWithholdsASaleOfAClosedAndListedDay(t *testing.T) {
+func TestIdleReleaseAfterALossWithholdsASaleOfAClosedAndListedDay(t *testing.T) {
 	const lateTime = 23*time.Hour + 50*time.Minute
 	for name, listDay := range map[string]func(s *laneStore){
 		"refund of a late sale": func(s *laneStore) {

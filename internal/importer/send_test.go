@@ -17,6 +17,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway"
+	"github.com/storesum/storesum/internal/gateway/gatewaytest"
 	"github.com/storesum/storesum/internal/gateway/server"
 	"github.com/storesum/storesum/internal/vfs/memfs"
 )
@@ -24,8 +25,10 @@ import (
 var gatewayTime = time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
 
 func startGateway(t *testing.T, catalog *chain.Catalog) *client.Gateway {
+	disk := memfs.New(nil)
 	node := must(gateway.Open(gateway.Config{
-		Directory: memfs.New(nil), Catalog: catalog, ManualTime: gatewayTime, Logger: slog.New(slog.DiscardHandler),
+		Directory: disk, Catalog: catalog, ManualTime: gatewayTime, Logger: slog.New(slog.DiscardHandler),
+		Standby: gatewaytest.CurrentStandby{Directory: disk},
 	}))
 	httpServer := httptest.NewServer(server.NewHandler(server.Config{
 		Gateway: node, AdminToken: "admin", Metrics: prometheus.NewRegistry(),

@@ -6,5 +6,5 @@
 - **Considered, not built.** Searching in every case: among many terms a subset matches by chance.
 - **Fix.** [The outboxes keep each booking](../decisions/outboxes-keep-verdicts.md), and the replay repeats it.
 - **Second fix,** for a replay without those. The search keeps one subset for each sum that can still reach zero, so a subset of almost all terms is as cheap as one of a few. It can also show that the log's refunds alone do not explain the adopted ones, and that proof replaces the limit of 14 terms.
-- **Still open.** If some of the refunds do sum to the adopted ones, or there are over 100,000 partial sums, the voids keep the booking of the replay. The net sales are the same. Marked: `gateway.TestReplayWithoutVerdictsKeepsARefundedVoidBesideEqualRefunds`.
-- **Tests.** `gateway.TestTakeoverKeepsARefundedVoidBesideManyNewRefunds`, `gateway.TestTakeoverAddsManySmallRefundsBesideARefundedVoid`, `gateway.TestRandomTakeoversKeepTheBookingOfEachVoid`, `gateway.TestReplayWithoutVerdictsKeepsARefundedVoidBesideManyNewRefunds`, `gateway.TestReplayWithoutVerdictsAddsManySmallRefundsBesideARefundedVoid`, `balance.TestPaidSubsetOfAnySizeIsFound`.
+- **Still open.** If some of the refunds do sum to the adopted ones, or there are over 100,000 partial sums, the voids keep the booking of the replay. The net sales are the same. Marked: `gateway.TestReplayKeepsARefundedVoidBesideEqualRefunds`.
+- **Tests.** `gateway.TestTakeoverKeepsARefundedVoidBesideManyNewRefunds`, `gateway.TestTakeoverAddsManySmallRefundsBesideARefundedVoid`, `gateway.TestRandomTakeoversKeepTheBookingOfEachVoid`, `gateway.TestReplayKeepsARefundedVoidBesideManyNewRefunds`, `gateway.TestReplayWithoutVerdictsAddsManySmallRefundsBesideARefundedVoid`, `balance.TestPaidSubsetOfAnySizeIsFound`.

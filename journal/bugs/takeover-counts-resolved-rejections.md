@@ -8,4 +8,4 @@
 - **Second fix.** The replay still saved the resolved line, so the tills' totals never agreed, as a second reader (a model) showed. The resolution is now a [shared verdict](../decisions/outboxes-keep-resolutions-and-deletions.md), and a replay rejects the line again.
   `gateway.TestTotalsVerifyTheDayOfAResolvedRejectionAfterATakeover` had emptied the outboxes' doubts, through a helper that tests the mark. It now keeps them. An outbox without the verdict still gives a flagged day with both sales.
 - **Tests.** Also `gateway.TestReplayRejectsAResolvedConflictAndNotItsOwner`, `gateway.TestReplaySavesAResolvedLineThatWasSentAgain`.
-- **Open.** A second reader (a model) restored the input without verdicts, as the marked `gateway.TestTotalsVerifyTheDayOfAResolvedRejectionWithoutVerdicts`.
+- **Open.** A second reader (a model) restored the input without verdicts, as the marked `gateway.TestTotalsVerifyTheDayOfAResolvedRejectionAfterALoss`.

@@ -6,4 +6,4 @@
 - **Fix.** The voids alone are searched first, and the last one is looked up by its amounts. That finds 3 refunded voids beside 170 cancellations and any number of returns.
 - **Tried and rejected.** Proving a released day without a search, if its net sales equal the adopted ones. With 4 refunded voids among 154, the search for their booking failed too, and 32,090 acked cents left both the sales and the refunds without a flag. Undoing the other fix would lose returns without a flag.
 - **Second fix.** 4 refunded voids beside 150 cancellations still failed. [The outboxes now keep each booking](../decisions/outboxes-keep-verdicts.md), so no search is needed. For a replay without those, the search leaves out each branch whose cents or footfall cannot reach the adopted sales. It finds 4, 6 and 10 refunded voids beside 300 cancellations in the test.
-- **Tests.** `gateway.TestTakeoverKeepsADayWithRefundedVoidsExact`, `gateway.TestTakeoverKeepsABusyDayWithManyRefundedVoidsExact`, `gateway.TestTakeoverFindsManyRefundedVoidsWithoutTheirVerdicts`
+- **Tests.** `gateway.TestTakeoverKeepsADayWithRefundedVoidsExact`, `gateway.TestTakeoverKeepsABusyDayWithManyRefundedVoidsExact`, `gateway.TestReplayFindsManyRefundedVoids`

@@ -14,4 +14,4 @@
 
 **Tests.** `gateway.TestTakeoverFromAFailingDiskFlagsAFailedDirectPost` now has the standby's poll, without which no message left the lost gateway. `standby.TestFailedDaysOutlastTheProcessThatFailed`, `gateway.TestRandomDirectPostsFlagEachDayThatTheyChange`.
 
-**Open.** A second reader (a model) restored the input without a poll, as the marked `gateway.TestTakeoverWithoutAPollFlagsAFailedDirectPost`.
+**Open.** A second reader (a model) restored the input without a poll, as the marked `gateway.TestLossFlagsAFailedDirectPost`.

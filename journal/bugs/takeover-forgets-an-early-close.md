@@ -21,4 +21,4 @@ Those days, and the earlier ones that the version lists as withheld or posted la
 **Cost.** If the store goes idle after an adoption, a few late sales of an unforced day wait for the next trading day or a local settle, even if they arrived after the window. The day is listed under `withholding`.
 The successor does not know a downtime that has extended the window of a closed day. A sale that arrives in that extension, after the last version, is [forced like any sale after the window](remote-settle-of-an-idle-store.md#the-idle-release-stays).
 
-**Test.** `gateway.TestIdleReleaseAfterATakeoverWithholdsASaleThatFollowsAnEarlyClose` has eight schedules of takeovers. Each fails without the fix, and reconciles without the close.
+**Test.** `gateway.TestIdleReleaseAfterALossWithholdsASaleThatFollowsAnEarlyClose` has eight schedules of takeovers. Each fails without the fix, and reconciles without the close.

@@ -15,4 +15,4 @@ A late upload leaked nothing without lanes, nor if an outbox replayed it. The te
 
 **Cost.** If such a day was open, its reserve is not replayed and the store goes idle, under k late sales wait for the next trading day or a local settle.
 
-**Tests.** `gateway.TestIdleReleaseAfterATakeoverWithholdsASaleOfAClosedAndListedDay` fails for all three causes without the fix. `gateway.TestIdleReleaseAfterANightTakeoverCompletesADayWithoutAReservedHour` guards the ordinary night.
+**Tests.** `gateway.TestIdleReleaseAfterALossWithholdsASaleOfAClosedAndListedDay` fails for all three causes without the fix. `gateway.TestIdleReleaseAfterANightTakeoverCompletesADayWithoutAReservedHour` guards the ordinary night.

@@ -10,7 +10,7 @@ Six inputs that had left their tests, or were excused, still fail. Five give fal
 |---|---|
 | `TestReturnOfAnUndatedIDFlagsOnlyItsSalesDay` was deleted with its mark. Its successor requires the wide flag, and its end after the remedy. | The input does not determine the day, but the other days are still flagged for nothing. The test is back, marked. |
 | `TestDateWithinAnUnknownIDNarrowsTheFlaggedDays` got 20 ids of the till before the return | Its old input flags four days instead of two. It is the marked `TestDateWithinTheFirstUnknownIDNarrowsTheFlaggedDays`. |
-| `TestTakeoverAddsManySmallRefundsBesideARefundedVoid` lost its mark, and runs only with verdicts in the outboxes | Without them the day is still a gap, which the README said and no test showed. `TestReplayWithoutVerdictsAddsManySmallRefundsBesideARefundedVoid` is marked. |
+| `TestTakeoverAddsManySmallRefundsBesideARefundedVoid` lost its mark, and runs only with verdicts in the outboxes | Without them the day is still a gap, which the README said and no test showed. `TestReplayAddsManySmallRefundsBesideARefundedVoid` is marked. |
 | `TestRevocationWithoutSubjectsOutlastsTheUserData` lost its mark, and writes the command's new reserved name | That is right for this release's command. 0.5.0 writes the name alone, which is the marked `TestRevocationByAnEarlierReleaseOutlastsTheUserData`. |
 | The fault checker's operator clears a rejection's day that stays a gap before a cleared one | That is a false gap, not an error of the model. The allowance is narrow, and stays so that long runs can find other bugs. `TestTotalsEndTheGapOfALostRejectionBeforeAClearedOne` is marked. |
 | The test of a journal that returns to its header names a copy `journal.2`, not `second` | None needed: its author marked `TestEmptyCopyWithAnUnrelatedNameMakesNoGap`. |

@@ -76,8 +76,8 @@ Each old input still fails, and is now a marked test with a row in the README.
 
 | Change | What still fails | Marked test |
 |---|---|---|
-| e46980c69 adds the standby's poll to the test of a failed direct post. | Without a poll, the sale's day is exact without the return. | `gateway.TestTakeoverWithoutAPollFlagsAFailedDirectPost` |
-| e629dc9b3 keeps the outboxes' verdicts in the test of totals after a resolved rejection. | Without them the sale counts twice on a flagged day, and the totals never agree. | `gateway.TestTotalsVerifyTheDayOfAResolvedRejectionWithoutVerdicts` |
+| e46980c69 adds the standby's poll to the test of a failed direct post. | Without a poll, the sale's day is exact without the return. | `gateway.TestLossFlagsAFailedDirectPost` |
+| e629dc9b3 keeps the outboxes' verdicts in the test of totals after a resolved rejection. | Without them the sale counts twice on a flagged day, and the totals never agree. | `gateway.TestTotalsVerifyTheDayOfAResolvedRejectionAfterALoss` |
 | 6f2bd2e1d lists the other store in the tests of exports, and deletes that of a chain's journal. | Unlisted, the days are flagged although nothing is lost. That was one order of rows, and is now every order. The flag is the safe choice. | `watch.TestExportWithAnUnlistedStoreIsCovered` |
 | 7425e2dc0 gives lanes to three successors of a missing journal. | Without lanes, each later day is a false gap. All three passed before. | `watch.TestFileWithAShortNumberOrIDSucceedsAMissingJournalWithoutLanes` |
 | 3c2720e05 sends a `transaction_count` in the test of a lost reported return. | Agreeing amounts leave two false gaps. The flag is the safe choice. | `gateway.TestAmountsEndTheGapOfALostReportedReturn` |
@@ -125,7 +125,7 @@ Another second reader (a model), who wrote none of them, read each change to an 
 | Its planted error of a window without a loss deletes the new cause too. | Yes | The planted history must still be refused. |
 | 7625b6e04 plants the error of a category's move in the answers after the move too. | Lighter, and right | The answers before it may all omit that category, and then nothing was wrong. The test no longer shows that the checker notices the error in those alone. No check of the product changed. |
 | 3f5223c68 upgrades the directory in the test of a late relay, instead of setting `UnmarkedThrough`. | Yes | The old body failed in a run, since it has no `unmarked_time`. That is the state of a disk that 0.5.0 never ran on, which the new rule exempts. The expectations are the same. I did not test a takeover onto such a disk. |
-| 90e0ad99d deletes the marked `TestTakeoverBeforeThePeersPollFlagsAFailedDirectPost`. | Yes | `TestTakeoverWithoutAPollFlagsAFailedDirectPost` has the same body and mark. |
+| 90e0ad99d deletes the marked `TestTakeoverBeforeThePeersPollFlagsAFailedDirectPost`. | Yes | `TestLossFlagsAFailedDirectPost` has the same body and mark. |
 | 6a8d08f59 gives the tests of busy stores more clock resolutions, and one of them a random offset. | Yes | Both keep the second and the minute, and their assertions. The offset's draw changes how the receipts are split between terminals. |
 | 536a1500e replaces the resolution of 15 s with 13 s, which its message does not state. | Yes | The old input passed. The 10 s and 30 s cases cover ticks that divide a minute. |
 | f727f7db5 runs at most 13 tests of a package at once. | Yes | No timeout, seed or workload changed. It [lowers the contention](../bugs/fault-cases-time-out-on-a-slow-machine.md) on 26 or more cores, and no run has shown that to be the cause of the two timeouts. |

@@ -235,5 +235,14 @@ func TestOutboxesRefillAWipedGateway(t *testing.T) {
 	runTill("b", nil)
 	_, err = gateway.SetClock(s.ctx, s.dayStart.Add(31*time.Hour))
 	s.requireSuccess(err)
+	s.requireClosedDays(1, 600, "gateway_replaced")
+	totals := client.ControlTotals{Footfall: 600, TransactionCount: new(int64(600))}
+	for _, sale := range s.sales[:600] {
+		for _, line := range sale.Lines {
+			totals.SalesCents += line.AmountCents
+		}
+	}
+	_, err = gateway.Client.CloseDay(s.ctx, s.dayStart.Format(time.DateOnly), &totals)
+	s.requireSuccess(err)
 	s.requireClosedDays(1, 600, "")
 }

@@ -37,7 +37,7 @@ paths:
         - {name: losses, in: query, schema: {type: string}, description: Omitted spans in which lines may be lost.}
         - {name: pending, in: query, schema: {type: string}, description: Spans that earlier claims no longer cover.}
         - {name: confirmed, in: query, schema: {type: string}, description: When and where each line was confirmed.}
-        - {name: doubts, in: query, schema: {type: string}, description: The last doubts that the outbox has saved.}
+        - {name: doubts, in: query, schema: {type: string}, description: Ignored. An outbox of 0.6.0 sends it.}
         - {name: source, in: query, schema: {type: string, enum: [files]}, description: The lane's lines come from watched files.}
       requestBody:
         required: true
@@ -540,7 +540,7 @@ components:
               duplicates: {type: integer}
               lane:
                 type: object
-                description: The cursor. Only the reply to a lane has this field and those up to doubts.
+                description: The cursor. Only the reply to a lane has this field and those up to awaited_totals.
                 properties: {outbox: {type: string}, next_sequence: {type: integer}}
               time: {type: string, format: date-time, description: The gateway's clock.}
               correction_window_days: {type: integer}
@@ -553,7 +553,6 @@ components:
               clock: {type: string, enum: [system, unverified, manual], description: Unverified until an aggregator or operator has agreed. Absent while the gateway's clock is unconfirmed.}
               last_batch_time: {type: string, format: date-time, description: Only for a caller with the secret of the cursor.}
               last_claim_time: {type: string, format: date-time, description: Rounded up to an hour.}
-              doubts: {type: string, description: "Save it, and send it with each later batch."}
               awaited_totals:
                 type: array
                 description: The ended days of watched files for which the gateway has no control totals.

@@ -13,6 +13,8 @@ type DayFacts struct {
 	HasEvidence bool
 	// AwaitsReplay is set while a replay that needs no operator has yet to end. It can stop between a sale and its void.
 	AwaitsReplay bool
+	// IsReplayed is set once that replay has every source of the day. That is no evidence.
+	IsReplayed bool
 	// HasTotals is set if control totals decide that, and not a closure.
 	HasTotals bool
 	// IsCleared is set if the operator has accepted the day with the transactions that it has now.
@@ -102,6 +104,7 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 		if g.Balance.Footfall > 0 || hasNewRefund && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
 			r.flagGroup(g)
 		}
+		r.discardRepeatedArrivals(g)
 		awaitsReplay := slices.ContainsFunc(g.UnprovenDays, func(day cell.Day) bool { return getFacts(day).AwaitsReplay })
 		if g.IsFlagged && !awaitsReplay || r.isKnown(g) {
 			r.correctSalesAndPaid(g)
@@ -113,6 +116,14 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 		return saleDay >= max(r.wholeSince, r.correctableSince)
 	})
 	return r.corrections, r.hasChanged || len(r.corrections) > 0
+}
+
+// discardRepeatedArrivals keeps g exact if it was too old to change, and its whole replay equals its cells.
+func (r *reconciliation) discardRepeatedArrivals(g *group) {
+	if g.HasArrival && !g.IsFlagged && g.Balance.SelectSales() == (Amounts{}) && g.Balance.Paid.IsZero() &&
+		!slices.ContainsFunc(g.Days, func(day cell.Day) bool { return !r.getFacts(day).IsReplayed }) {
+		g.HasArrival, r.hasChanged = false, true
+	}
 }
 
 func (r *reconciliation) flagGroup(g *group) {

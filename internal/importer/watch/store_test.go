@@ -25,6 +25,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/gateway"
+	"github.com/storesum/storesum/internal/gateway/gatewaytest"
 	"github.com/storesum/storesum/internal/gateway/relay"
 	"github.com/storesum/storesum/internal/gateway/server"
 	"github.com/storesum/storesum/internal/importer"
@@ -99,8 +100,10 @@ func (s *store) Call(ctx context.Context, method, path string, request, response
 
 // replaceGateway starts one on an empty disk.
 func (s *store) replaceGateway() {
+	disk := memfs.New(nil)
 	node, err := gateway.Open(gateway.Config{
-		Directory: memfs.New(nil), Catalog: s.catalog, ManualTime: s.now, Logger: slog.New(slog.DiscardHandler),
+		Directory: disk, Catalog: s.catalog, ManualTime: s.now, Logger: slog.New(slog.DiscardHandler),
+		Standby: gatewaytest.CurrentStandby{Directory: disk},
 	})
 	s.requireSuccess(err)
 	s.Cleanup(func() { _ = node.Close() }) // Its disk is discarded.
