@@ -32,7 +32,8 @@ func TestGoldenFormats(t *testing.T) {
 		{"state", string(files[checkpointName][:8]) + string(sections.ReadBytes()),
 			`SSGWCKP1{"version":11,"chain_id":"test","store_id":"S0001","log":{"start":0,"end":0},` +
 				`"recorded":[0,0,0,0,0,0,0],"magnitude":0,"latest_time":0,"digests":[{"first":1,"last":0,"digest":0}],` +
-				`"privacy":{"min_shoppers":10},"calendar_digest":10043148947831373185,"lanes":{"edits":{"has_listed":true}},` +
+				`"privacy":{"min_shoppers":10},"calendar_digest":10043148947831373185,` +
+				`"lanes":{"edits":{"has_listed":true},"losses":{"directory_start":1799020800}},` +
 				`"lacked_tills_retry":true,"window_days":30,"empty_start":1799020800,"product_count":526,"first_unsent":1,` +
 				`"shopper_key":"a2V5"}`},
 		{"progress", hex.EncodeToString(sections.ReadBytes()),

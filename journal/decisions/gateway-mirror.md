@@ -72,3 +72,20 @@ One case is left: a rename that fails but has taken effect leaves open handles u
 
 `TestRandomFaultsLoseNoConfirmedSale` runs two real machines, handlers and transports under `synctest`, with tills that never resend. In 5 of its first 600 seeds, the loser of two simultaneous exclusions asked for the central state as a fenced gateway does. It now sends nothing.
 The first run on real processes found what that test lacks: the HTTP server's limit on header lines also counted the bytes of an upgraded connection.
+
+## Deleting lane recovery
+
+Without a current copy, lanes are no evidence. That removed the outboxes' doubts, the shared verdicts, the window edits and the settled days. Announcements stay, and now cover every day with lanes, since an outbox is no copy of a flag.
+
+| Finding | Answer |
+|---|---|
+| The outboxes replay three windows, and each replayed day became unverified: 96 days of totals. | A day before the window stays exact if every lane has replayed it and its balance is zero. A new sale in an hour without a cell bypasses the balance, so it flags its day. |
+| An offline second gateway could import into a day that the first then listed as exact. | The announcement above |
+| After a loss of both tiers, the remaining lanes made days exact without a deleted lane. | A line from before the directory's start flags the days before that start. |
+| A resolution must outlast a relay's repeated delivery, with no loss. | The resolved lines stay, on the disk only. |
+
+The cost falls on a store with lanes and no standby. After a lost disk it needs totals for the window, and its replay can bring back resolved rejections and void bookings that the verdicts used to settle.
+A refused direct void that no release has listed is lost with the disk, and totals without `transaction_count` do not show it.
+A direct post that fails on a disk which returns errors can reach neither disk, and then has no flag.
+
+One `store-failover` run of 200 faults posted one sale late. Both relays had been rolled back and were replaying 170,000 lines while the run's last phase advanced ten hours in 2.5 s. No takeover was involved.

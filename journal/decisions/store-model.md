@@ -51,11 +51,11 @@ Five bugs between the components run with the tests, at least one for each prope
 | A rejected refund flags no original | **None** of 32 to 64, in four variants. Three left another path that flags it. The fourth is unexplained. |
 | No announcements | **None** of 64, even with the step `lost_fold` |
 
-So `test/recovery` keeps all five runners.
+So `test/recovery` kept all five runners. With the [mirror](gateway-mirror.md#deleting-lane-recovery), the histories of its failover runner went. The others have inputs that the model lacks.
 
 ## Findings
 
-Two bugs have marked tests in `testdata/known_bugs`. A loss of both tiers after a lane's deletion gives a wrong exact day; the generator omits that pair of steps until it is fixed. An old disk makes a false mismatch of a deleted day with a resubmitted conflict, in about 1 of 500 seeds.
+It found two bugs, whose histories in `testdata` pass since the deletion of lane recovery. A loss of both tiers after a lane's deletion gave a wrong exact day. An old disk made a false mismatch of a deleted day with a resubmitted conflict, in about 1 of 500 seeds.
 The other failures were the model's. Its operator sent totals over a correction window after a loss, which the manual forbids, and did not repeat totals that a later void had outdated. It misdated a line while the gateway's manual clock was still on the previous day, and expected a rejected import to count.
 The last large run had 600 new seeds, 2,782 takeovers and 120,376 checks of an exact day. Its only failures were those two. The 2,000 seeds of the design have not been run.
 
