@@ -10,42 +10,16 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-const (
-	// detailLeadTime is how long before a day starts the days that it will be compared with get their detail.
-	detailLeadTime = 2 * time.Hour
-	daysPerYear    = 52 * cell.DaysPerWeek
-)
+// detailLeadTime is how long before a day starts the days that it will be compared with get their detail.
+const detailLeadTime = 2 * time.Hour
 
-// listPresetComparisons returns, by offset, the days that the dashboard's preset ranges compare: each with a week, a
-// year, and its own length in whole weeks earlier.
-func listPresetComparisons(catalog *chain.Catalog, today cell.Day) sums.Presets {
-	var presets []cell.DayRange
-	for _, dayCount := range [...]cell.Day{cell.DaysPerWeek, 4 * cell.DaysPerWeek, daysPerYear / 4, daysPerYear} {
-		presets = append(presets, cell.DayRange{First: today + 1 - dayCount, Last: today})
-	}
-	for _, name := range chain.RangeNames {
-		days, _ := catalog.ResolveRange(name, today) // The name is known.
-		presets = append(presets, days)
-	}
-	comparisons := sums.Presets{}
-	for _, days := range presets {
-		ownLength := ((days.Last-days.First)/cell.DaysPerWeek + 1) * cell.DaysPerWeek
-		for _, offset := range [...]cell.Day{cell.DaysPerWeek, daysPerYear, ownLength} {
-			if offset <= days.First && days.Last <= cell.MaxDay {
-				comparisons[offset] = append(comparisons[offset], days)
-			}
-		}
-	}
-	return comparisons
-}
-
-// presetCache holds the results of listPresetComparisons for one catalog, by today. All shards have nearly the same
-// days.
+// presetCache holds the results of layout.ListPresetComparisons for one catalog, by today. All shards have nearly the
+// same days.
 type presetCache map[cell.Day]sums.Presets
 
 func (p presetCache) getComparisons(catalog *chain.Catalog, today cell.Day) sums.Presets {
 	if p[today] == nil {
-		p[today] = listPresetComparisons(catalog, today)
+		p[today] = layout.ListPresetComparisons(catalog, today)
 	}
 	return p[today]
 }

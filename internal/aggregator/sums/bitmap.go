@@ -36,6 +36,12 @@ func (b *Bitmap) Add(store int) {
 	(*b)[store>>6] |= 1 << (store & 63)
 }
 
+func (b Bitmap) remove(store int) {
+	if b.Contains(store) {
+		b[store>>6] &^= 1 << (store & 63)
+	}
+}
+
 // copyWith returns a set in which store is present or absent. It does not modify b, which snapshots share.
 func (b Bitmap) copyWith(store int, isPresent bool) Bitmap {
 	if b.Contains(store) == isPresent {
@@ -44,7 +50,7 @@ func (b Bitmap) copyWith(store int, isPresent bool) Bitmap {
 	result := slices.Clone(b)
 	result.Add(store)
 	if !isPresent {
-		result[store>>6] &^= 1 << (store & 63)
+		result.remove(store)
 	}
 	return result
 }

@@ -82,7 +82,7 @@ func (r *Reader) checkRows(days cell.DayRange, rows []row) error {
 			for lane := range expected {
 				for _, column := range list.columns {
 					index := lane*list.Width + list.GetIndex(column)
-					output.addValues(index, &expected[lane][column], 1)
+					output.AddValues(index, &expected[lane][column], 1)
 					if !output.IsZero(index) {
 						return fmt.Errorf("days %v, axis %d, lane %d, column %d: the sums differ from those of the cells, %v",
 							days, axis, lane, column, expected[lane][column])

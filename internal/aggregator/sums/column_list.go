@@ -90,12 +90,16 @@ func (l *ColumnList) SelectUndated() *ColumnList {
 	return undated
 }
 
-// isBefore reports whether all of the list's columns, which ascend, are before end.
-func (l *ColumnList) isBefore(end Column) bool {
+// IsBefore reports whether all of the list's columns, which ascend, are before end.
+func (l *ColumnList) IsBefore(end Column) bool {
 	return len(l.columns) == 0 || l.columns[len(l.columns)-1] < end
 }
 
-func (l *ColumnList) hasDepartments() bool {
+// GetColumns returns the list's columns, ascending. The caller must not modify them.
+func (l *ColumnList) GetColumns() []Column { return l.columns }
+
+// HasDepartments reports whether the list has the column of a department.
+func (l *ColumnList) HasDepartments() bool {
 	index, _ := slices.BinarySearch(l.columns, firstDepartment)
 	return index < len(l.columns) && l.all.isDepartment(l.columns[index])
 }

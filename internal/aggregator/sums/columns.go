@@ -122,11 +122,16 @@ func (c *Columns) keepsNumbers(old *Columns) bool {
 		slices.EqualFunc(c.Products[:len(old.Products)], old.Products, hasSameColumn)
 }
 
-// extends reports whether c only appends products to old, so that each column of old keeps its number and its sums.
-func (c *Columns) extends(old *Columns) bool {
-	hasSameDepartment := func(a, b ProductColumns) bool { return a.Department == b.Department }
-	return c.Fingerprint == old.Fingerprint ||
-		c.keepsNumbers(old) && slices.EqualFunc(c.Products[:len(old.Products)], old.Products, hasSameDepartment)
+// ComputeDigests describes the first productCount products. Sums that were computed under a catalog with that many
+// products are valid under c if it has the same numbers, and their departments if it has the same departments too.
+func (c *Columns) ComputeDigests(productCount int) (numbers, departments uint64) {
+	numberBytes, departmentBytes := fmt.Append(nil, c.FirstProduct), []byte{}
+	for code, product := range c.Products[:productCount] {
+		earlierMemberCount, _ := slices.BinarySearch(c.members[code][:product.MemberCount], cell.Product(productCount))
+		numberBytes = fmt.Append(numberBytes, ";", product.Own, product.IsFolded, earlierMemberCount)
+		departmentBytes = fmt.Append(departmentBytes, ";", product.Department)
+	}
+	return xxh3.Hash(numberBytes), xxh3.Hash(departmentBytes)
 }
 
 func (c *Columns) isDepartment(column Column) bool {

@@ -27,9 +27,10 @@ func (c *Comparison) getPair(laterDay cell.Day, store int) pairState {
 	return state
 }
 
-// selectSlots returns the slots of a kind other than Everything.
 func (p pairState) selectSlots(kind Kind) block.SlotSet {
 	switch {
+	case kind == Everything:
+		return block.AllSlots
 	case kind == Missing:
 		return block.AllSlots &^ p.known
 	case kind == Unpaired && !p.isPaired:
@@ -40,42 +41,10 @@ func (p pairState) selectSlots(kind Kind) block.SlotSet {
 	return 0
 }
 
-// listChangedHours returns, for some of days, the stores that have other hourly slots in old.
-func (s *Snapshot) listChangedHours(old *Snapshot, days cell.DayRange) map[cell.Day]Bitmap {
-	if s.Schema == old.Schema {
-		return nil
-	}
-	changed := map[cell.Day]Bitmap{}
-	for _, before := range old.states.calendars {
-		for _, after := range s.states.calendars {
-			if !after.stores.overlaps(before.stores) {
-				continue
-			}
-			oldSlots := before.ListDaySlots(days)
-			for index, slots := range after.ListDaySlots(days) {
-				if slots == oldSlots[index] {
-					continue
-				}
-				day := days.First + cell.Day(index)
-				stores := changed[day]
-				for store := range before.stores.IterateStores {
-					if after.stores.Contains(store) {
-						stores.Add(store)
-					}
-				}
-				changed[day] = stores
-			}
-		}
-	}
-	return changed
-}
-
-// listChangedPairs yields those of days on which some stores have another pairState or other counts in old, with those
-// stores. Both comparisons cover days, and c has at least the stores of old. changedHours is the result of
-// listChangedHours. The bitmap is valid until the next iteration.
-func (c *Comparison) listChangedPairs(
-	old *Comparison, days cell.DayRange, changedHours map[cell.Day]Bitmap,
-) iter.Seq2[cell.Day, Bitmap] {
+// listChangedPairs yields those of days on which some stores have another pairState or other bitmaps in old, with those
+// stores. Both comparisons cover days, and c has at least the stores of old. The bitmap is valid until the next
+// iteration.
+func (c *Comparison) listChangedPairs(old *Comparison, days cell.DayRange) iter.Seq2[cell.Day, Bitmap] {
 	return func(yield func(cell.Day, Bitmap) bool) {
 		if c.prepared == old.prepared {
 			days.First = max(days.First, min(c.first, old.first))
@@ -83,8 +52,7 @@ func (c *Comparison) listChangedPairs(
 		changed := make(Bitmap, c.wordCount)
 		for day := days.First; day <= days.Last; day++ {
 			clear(changed)
-			copy(changed, changedHours[day])
-			for bitmap := range wholeStores + 1 {
+			for bitmap := range bitmapsPerDay {
 				before := old.getStores(day, bitmap)
 				for word, after := range c.getStores(day, bitmap) {
 					changed[word] |= before.getWord(word) ^ after

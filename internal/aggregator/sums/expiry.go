@@ -44,13 +44,26 @@ func (s *Snapshot) findExpiredStores(day cell.Day, stores Bitmap) (expired Bitma
 	return expired, nil
 }
 
+// RetentionClockMargin is added to the time up to which stores have released, to give the argument of CopyWithRetention.
+// That time trails a node's clock by up to 75 minutes. The rest allows for the other replicas' clocks.
+const RetentionClockMargin = 2 * cell.SecondsPerHour
+
+// FindFirstHourlyDay returns the first day whose hours no replica has expired at the Unix time now, as in the merge
+// policy of storage. retentionDays is Schema.HourlyRetentionDays.
+func FindFirstHourlyDay(retentionDays cell.Day, now int64) cell.Day {
+	if retentionDays == 0 {
+		return 0
+	}
+	return max(0, convertToDay(now)-1-retentionDays)
+}
+
 // CopyWithRetention returns the snapshot in which no comparison uses hours that some replica may have expired at the
 // Unix time now. Each replica expires them at its own checkpoint, so what this one still has must not decide.
 func (s *Snapshot) CopyWithRetention(now int64) *Snapshot {
-	if s.Schema.HourlyRetentionDays == 0 {
+	firstHourlyDay := FindFirstHourlyDay(s.Schema.HourlyRetentionDays, now)
+	if firstHourlyDay == 0 {
 		return s
 	}
-	firstHourlyDay := convertToDay(now) - 1 - s.Schema.HourlyRetentionDays // As in the merge policy of storage.
 	if last := s.derived.withRetention.Load(); last != nil && last.firstHourlyDay == firstHourlyDay {
 		return last
 	}

@@ -48,7 +48,7 @@ func addFields(sums []int64, fields []byte, width int, bias, sign int64) {
 func addFieldsAVX2(sums *int64, fields *byte, octetCount int, layout *octetLayout, flip, constant int64)
 
 // addColumnChanges is addColumnChangesPortably.
-func addColumnChanges(sums []block.Values, changed Bitmap, entries rowChange, sign int64) {
+func addColumnChanges(sums []block.Values, changed Bitmap, entries RowChange, sign int64) {
 	if !cpu.X86.HasAVX2 {
 		addColumnChangesPortably(sums, changed, entries, sign)
 		return
@@ -59,7 +59,7 @@ func addColumnChanges(sums []block.Values, changed Bitmap, entries rowChange, si
 // addColumnChangesAVX2 adds (value ^ flip) - flip for each value of entries.
 //
 //go:noescape
-func addColumnChangesAVX2(sums []block.Values, changed Bitmap, entries rowChange, flip int64)
+func addColumnChangesAVX2(sums []block.Values, changed Bitmap, entries RowChange, flip int64)
 
 // prefetchLines starts to load data into the cache. It cannot fault.
 //

@@ -47,7 +47,7 @@ octet:
 	VZEROUPPER
 	RET
 
-// func addColumnChangesAVX2(sums []block.Values, changed Bitmap, entries rowChange, flip int64)
+// func addColumnChangesAVX2(sums []block.Values, changed Bitmap, entries RowChange, flip int64)
 TEXT ·addColumnChangesAVX2(SB), NOSPLIT, $0-80
 	MOVQ         sums_base+0(FP), DI
 	MOVQ         sums_len+8(FP), R8

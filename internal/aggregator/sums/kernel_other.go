@@ -8,7 +8,7 @@ func addFields(sums []int64, fields []byte, width int, bias, sign int64) {
 	addFieldsPortably(sums, fields, width, bias, sign)
 }
 
-func addColumnChanges(sums []block.Values, changed Bitmap, entries rowChange, sign int64) {
+func addColumnChanges(sums []block.Values, changed Bitmap, entries RowChange, sign int64) {
 	addColumnChangesPortably(sums, changed, entries, sign)
 }
 

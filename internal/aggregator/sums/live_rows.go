@@ -9,13 +9,13 @@ const maxPendingChanges = 12
 // is immutable, but a successor may append to the array behind pending.
 type liveRow struct {
 	pages   pageArray
-	pending []rowChange
+	pending []RowChange
 	columns *Columns
 }
 
 // addToSet adds change to one row of an element of liveDay.sets, which it replaces with a copy. It returns the growth
 // of the heap.
-func (e *overlayEditor) addToSet(rows *[]liveRow, set int, change rowChange) (addedBytes int) {
+func (e *overlayEditor) addToSet(rows *[]liveRow, set int, change RowChange) (addedBytes int) {
 	oldRows := *rows
 	*rows = growCopy(oldRows, max(len(oldRows), set+1))
 	r := &(*rows)[set]
@@ -48,7 +48,7 @@ func (e *overlayEditor) encodeRow(old *liveRow) liveRow {
 	}
 	e.encoder.isDense = true
 	e.encoder.addPages(&e.vector, list.Width)
-	return liveRow{e.encoder.takeTrustedArray(), make([]rowChange, 0, maxPendingChanges), e.schema.Columns}
+	return liveRow{e.encoder.takeTrustedArray(), make([]RowChange, 0, maxPendingChanges), e.schema.Columns}
 }
 
 // addPending merges each of r.pending, whose columns ascend, with the terms of plan.

@@ -46,7 +46,7 @@ func extendLiveStores(logs []liveStores, schema *Schema) []liveStores {
 const minColumnGrowth, maxColumnGrowth = 4, 3
 
 // appendRow appends a store's changes, whose columns ascend, and returns the growth of the heap.
-func (l *liveStores) appendRow(store int, entries rowChange) (addedBytes int) {
+func (l *liveStores) appendRow(store int, entries RowChange) (addedBytes int) {
 	isShared := true
 	for _, entry := range entries {
 		column := entry.key >> 1

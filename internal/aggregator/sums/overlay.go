@@ -89,7 +89,8 @@ type overlayEditor struct {
 	cellReader block.CellReader
 	encoder    pageEncoder
 	vector     Vector
-	loggedRow  rowChange
+	loggedRow  RowChange
+	weeklyRows []block.Row
 	// changedColumns has at least those that are not zero in the rows of one store. spareRows are all zero.
 	changedColumns Bitmap
 	spareRows      []row
@@ -191,7 +192,7 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 			p.hasUnknownProducts = p.hasUnknownProducts || product >= len(columns.Products)
 		})
 		if err == nil {
-			err = e.cellReader.ToggleCellSlots(change.Block, e.oldSlots)
+			err = errors.Join(e.cellReader.ToggleCellSlots(change.Block, e.oldSlots), e.logWeek(p, day, change))
 		}
 		if err != nil {
 			return err

@@ -234,7 +234,7 @@ func (e *pageEncoder) finishPage(start int, content []byte) {
 func (e *pageEncoder) addPages(input *Vector, laneCount int) {
 	if laneCount == 1 {
 		e.staging.Reset(block.AllMeasures, pageLanes)
-		e.staging.addValues(0, (*block.Values)(input.buffer), 1)
+		e.staging.AddValues(0, (*block.Values)(input.buffer), 1)
 		input = &e.staging
 	}
 	for index := 0; index < laneCount; index += pageLanes {

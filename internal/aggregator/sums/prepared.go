@@ -13,8 +13,8 @@ import (
 // Presets lists, by offset, the ranges of days that are usually compared with that many days earlier.
 type Presets map[cell.Day][]cell.DayRange
 
-// listRanges returns those of offset or, for the offset 0, all of them.
-func (p Presets) listRanges(offset cell.Day) []cell.DayRange {
+// ListRanges returns the ranges of offset or, for the offset 0, all of them.
+func (p Presets) ListRanges(offset cell.Day) []cell.DayRange {
 	if offset == 0 {
 		return slices.Concat(slices.Collect(maps.Values(p))...)
 	}
@@ -24,7 +24,7 @@ func (p Presets) listRanges(offset cell.Day) []cell.DayRange {
 // GetDays returns the smallest range that contains those of offset. It is empty if there are none.
 func (p Presets) GetDays(offset cell.Day) cell.DayRange {
 	days := cell.DayRange{First: endOfDays}
-	for _, preset := range p.listRanges(offset) {
+	for _, preset := range p.ListRanges(offset) {
 		days = cell.DayRange{First: min(days.First, preset.First), Last: max(days.Last, preset.Last)}
 	}
 	return days

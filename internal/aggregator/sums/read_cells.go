@@ -213,7 +213,7 @@ func (s *cellScan) addSums() {
 	if index := s.columns.GetIndex(RefundsPaid); index >= 0 && s.slots.Has(int(cell.NoSlot)) {
 		paid := c.totals.Get(block.RefundsPaidSlot)
 		refunds := block.Values{cell.RefundCents: paid[cell.RefundCents], cell.RefundUnits: paid[cell.RefundUnits]}
-		s.output.addValues(s.getSlotIndex(int(cell.NoSlot))+index, &refunds, s.sign)
+		s.output.AddValues(s.getSlotIndex(int(cell.NoSlot))+index, &refunds, s.sign)
 	}
 	if !s.readsAll {
 		return

@@ -111,7 +111,7 @@ func (f *fixture) checkRandomRead(s *Snapshot, view *View) {
 	for lane, expected := range f.sumNaively(s, source, stores, axis, laneCount) {
 		for _, column := range listed {
 			index := lane*list.Width + list.GetIndex(column)
-			output.addValues(index, &expected[column], 1)
+			output.AddValues(index, &expected[column], 1)
 			isWrong := func(m cell.Measure) bool { return columnMeasures[column].Has(m) && output.Sums[m][index] != 0 }
 			if slices.ContainsFunc(output.measures, isWrong) {
 				f.Fatalf("kind %d, earlier %t, offset %d, days %v, axis %d, measures %b, stores %x: lane %d of column %d is not %v",

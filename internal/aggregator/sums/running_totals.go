@@ -32,7 +32,7 @@ type totalsArray struct {
 func (b *sourceBuilder) listBounds(offset cell.Day) (bounds []cell.Day) {
 	firstStored, lastStored := b.Cells.GetDayRange()
 	today := b.target.comparisons[0].Days.Last
-	for _, days := range b.target.presets.listRanges(offset) {
+	for _, days := range b.target.presets.ListRanges(offset) {
 		first, end := max(days.First, firstStored), min(days.Last+1, today)
 		for day := end; day > first && firstStored <= lastStored; day = (day - 1) &^ (boundInterval - 1) {
 			bounds = append(bounds, first, day)
@@ -67,7 +67,7 @@ func (b *sourceBuilder) buildTotals(source Source) runningTotals {
 
 // canServe reports whether the totals have the columns of a read of dayCount days, and shorten it.
 func (t *runningTotals) canServe(axis Axis, dayCount int, columns *ColumnList) bool {
-	return len(t.bounds) > 0 && (axis == ByStore || axis == NoAxis && dayCount > 1) && columns.isBefore(t.stores.end)
+	return len(t.bounds) > 0 && (axis == ByStore || axis == NoAxis && dayCount > 1) && columns.IsBefore(t.stores.end)
 }
 
 // CountStoredDays estimates how many of days a read with offsets takes from bases, and not from running totals.

@@ -87,6 +87,17 @@ func (s *Snapshot) listPeriods(days cell.DayRange) []*period {
 	return s.periods[start:end]
 }
 
+// MayHaveUnknownProducts reports whether cells may have arrived before their product's catalog. They count as
+// AnyCategory, so the sums then differ under that catalog.
+func (s *Snapshot) MayHaveUnknownProducts() bool {
+	return slices.ContainsFunc(s.periods, (*period).mayHaveUnknownProducts)
+}
+
+func (p *period) mayHaveUnknownProducts() bool {
+	b := p.base.getIfBuilt()
+	return b == nil || b.HasUnknownProducts || p.hasUnknownProducts
+}
+
 // AwaitBases returns once no read of days has to build a base. A query calls it before it takes a permit.
 func (s *Snapshot) AwaitBases(ctx context.Context, days cell.DayRange) error {
 	for _, p := range s.listPeriods(days) {
@@ -226,9 +237,7 @@ func (s *Snapshot) resetOutdatedPeriods(old *Schema, changes map[cell.Day]storag
 	s.log.isIncomplete = !s.Schema.Columns.keepsNumbers(old.Columns)
 	hasNewProducts := len(s.Schema.Columns.Products) > len(old.Columns.Products)
 	for _, p := range s.periods {
-		b := p.base.getIfBuilt()
-		isOutdated := !s.Schema.Columns.canRead(old.Columns) ||
-			hasNewProducts && (b == nil || b.HasUnknownProducts || p.hasUnknownProducts)
+		isOutdated := !s.Schema.Columns.canRead(old.Columns) || hasNewProducts && p.mayHaveUnknownProducts()
 		for day := p.first; day < p.first+PeriodDays && !isOutdated; day++ {
 			if _, isChanged := changes[day]; !isChanged && !s.Cells.HasDay(day) { // Only cells depend on a day's start.
 				continue

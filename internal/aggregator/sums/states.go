@@ -128,18 +128,41 @@ func (t *timeline) findEntry(day cell.Day) int {
 	return index
 }
 
-// findFirstChange returns the first day that may have other states in current, or else endOfDays. current is a
-// successor with the same weekly closures. Entries are split and never joined, so it has each of t's starts.
-func (t *timeline) findFirstChange(current *timeline) cell.Day {
-	for old, entry := 0, 0; entry < len(current.starts); entry++ {
-		if old+1 < len(t.starts) && t.starts[old+1] <= current.starts[entry] {
-			old++
+// findFirstChange returns the first day that may have other states in other, or else endOfDays. Both have the same
+// weekly closures.
+func (t *timeline) findFirstChange(other *timeline) cell.Day {
+	for day, left, right := cell.Day(0), 0, 0; day < endOfDays; {
+		if t.states[left] != other.states[right] {
+			return day
 		}
-		if t.states[old] != current.states[entry] {
-			return current.starts[entry]
+		leftEnd, rightEnd := t.getEnd(left), other.getEnd(right)
+		day = min(leftEnd, rightEnd)
+		if leftEnd == day {
+			left++
+		}
+		if rightEnd == day {
+			right++
 		}
 	}
 	return endOfDays
+}
+
+// getEnd returns the day after an entry.
+func (t *timeline) getEnd(entry int) cell.Day {
+	if entry+1 < len(t.starts) {
+		return t.starts[entry+1]
+	}
+	return endOfDays
+}
+
+// ListUnfinishedDays returns the days of which some store has released some slots but not all, ascending.
+func (s *Snapshot) ListUnfinishedDays() (ranges []cell.DayRange) {
+	for entry, states := range s.states.states {
+		if len(states.unfinished) > 0 {
+			ranges = append(ranges, cell.DayRange{First: s.states.starts[entry], Last: s.states.getEnd(entry) - 1})
+		}
+	}
+	return ranges
 }
 
 // splitAt returns the index of an entry that starts at day.
@@ -224,6 +247,16 @@ func (s *Snapshot) CopyWithGap(store int, gap *wire.Gap) *Snapshot {
 	return &result
 }
 
+// FindCurrentDay returns the first day of calendar that has not ended at the Unix time now. CopyAtTime depends on now
+// only through that day and its slots.
+func FindCurrentDay(calendar Calendar, now int64) cell.Day {
+	day := max(0, convertToDay(now)-maxZoneDays)
+	for day < cell.MaxDay && calendar.GetDayEnd(day) <= now {
+		day++
+	}
+	return day
+}
+
 // CopyAtTime returns the snapshot in which the days after a store's closed date are known only up to the Unix time now.
 // Otherwise a total comparison would count such a store's whole earlier day against a day that has just begun.
 func (s *Snapshot) CopyAtTime(now int64) *Snapshot {
@@ -236,10 +269,8 @@ func (s *Snapshot) CopyAtTime(now int64) *Snapshot {
 	result := *s
 	result.states, result.chainTime = s.states.clone(), now
 	for index := range s.states.closed.IterateStores {
-		calendar, day := s.Schema.Calendars[index], max(*s.Schema.Stores[index].Closed+1, convertToDay(now)-maxZoneDays)
-		for day < cell.MaxDay && calendar.GetDayEnd(day) <= now {
-			day++
-		}
+		calendar := s.Schema.Calendars[index]
+		day := max(*s.Schema.Stores[index].Closed+1, FindCurrentDay(calendar, now))
 		whole := stateRun{dayState: dayState{known: block.AllSlots}}
 		current := stateRun{day, dayState{known: calendar.ListSlots(day, now)}}
 		result.states.replaceRuns(index, []stateRun{whole}, []stateRun{whole, current, {first: day + 1}})

@@ -106,7 +106,8 @@ func (v *Vector) AppendOccupiedLanes(occupied []int, lanes Bitmap, width int) []
 	return occupied
 }
 
-func (v *Vector) addValues(index int, values *block.Values, sign int64) {
+// AddValues adds sign times the vector's measures of values at index.
+func (v *Vector) AddValues(index int, values *block.Values, sign int64) {
 	for _, measure := range v.measures {
 		v.Sums[measure][index] += sign * values[measure]
 	}

@@ -47,7 +47,7 @@ func (b *sourceBuilder) listWeekBounds(offset cell.Day) (bounds []cell.Day) {
 	}
 	firstStored, _ := b.Cells.GetDayRange()
 	today := b.target.comparisons[0].Days.Last
-	for _, days := range b.target.presets.listRanges(offset) {
+	for _, days := range b.target.presets.ListRanges(offset) {
 		first := roundDown(max(days.First, firstStored)+cell.DaysPerWeek-1, cell.DaysPerWeek)
 		end := roundDown(min(days.Last+1, today), cell.DaysPerWeek)
 		for day := end; day > first; day = roundDown(day-1, weekBoundInterval) {

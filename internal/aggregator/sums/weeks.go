@@ -174,7 +174,7 @@ func (r *Reader) addSingleWeek(read *weekRead) error {
 		}
 		r.err = r.weekReader.visitWeek(r.Cells, r.Schema.Columns, store, firstDay, func(product int, values *block.Values) {
 			if index := columns.GetIndex(r.Schema.Columns.getProduct(product).Own); index >= 0 {
-				output.addValues(r.getFirstIndex(lane, store)+index, values, source.Sign)
+				output.AddValues(r.getFirstIndex(lane, store)+index, values, source.Sign)
 			}
 		})
 	}

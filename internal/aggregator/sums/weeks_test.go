@@ -50,7 +50,7 @@ func (f *fixture) checkWeek(movedCents []int64) {
 					2: {cell.SalesCents: cents, cell.Units: count, Transactions: count},
 					4: {ExcludedSales: -cents},
 				} {
-					output.addValues(lane*columns.Width+columns.GetIndex(f.schema.Columns.GetProductColumn(product)), &values, -1)
+					output.AddValues(lane*columns.Width+columns.GetIndex(f.schema.Columns.GetProductColumn(product)), &values, -1)
 				}
 			}
 			if !output.IsRangeZero(0, len(movedCents)*columns.Width) {

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// These limit the cohorts of one replica group: those with series, the store groups among them, and all.
+	// These limit the cohorts: those with series, the store groups among them, and all.
 	maxSeriesCohorts = 24
 	maxGroupCohorts  = 4
 	maxCohorts       = 192
@@ -17,62 +18,69 @@ const (
 	maxCohortColumns = 2048
 )
 
-// ListCohorts returns the sets of the stores of shards that filters and dimensions often select: all of them, each
-// value of the attributes of the classes, the largest store groups, each region, and each region's part of the others.
-func (l *Layout) ListCohorts(shards []chain.ShardCode) (cohorts []sums.Cohort) {
-	var all []chain.StoreCode
-	for _, shard := range shards {
-		all = append(all, l.Shards[shard].Stores...)
+// Cohort is a set of stores whose sums every node holds.
+type Cohort struct {
+	// Name identifies the filter that selects the stores, across catalogs.
+	Name string
+	// Stores ascends.
+	Stores []chain.StoreCode
+	// HasSeries adds the sums by day and by hour to the totals. HasProducts adds the columns of products to both.
+	HasSeries, HasProducts bool
+}
+
+// ListCohorts returns the sets of stores that filters and dimensions often select: all of them, each value of the
+// attributes of the classes, the largest store groups, each region, and each region's part of the others. None is empty.
+func (l *Layout) ListCohorts() []Cohort {
+	var all Cohort
+	for code := range l.StoreLayouts {
+		all.Stores = append(all.Stores, chain.StoreCode(code))
 	}
-	sets := [][]chain.StoreCode{all}
-	classCount := 1
+	cohorts, classCount := sortCohorts([]Cohort{all}), 1
 	for _, name := range l.sortAttributes() {
 		values := l.Attributes[name]
 		classCount = min(classCount*len(values.Labels), maxCohorts)
 		if classCount <= sums.MaxClasses {
-			sets = append(sets, splitStores(all, func(code chain.StoreCode) uint32 { return values.Ranks[code] })...)
+			getValue := func(code chain.StoreCode) string { return l.Catalog.Stores[code].Attributes[name] }
+			cohorts = append(cohorts, all.splitStores("attribute "+name, getValue)...)
 		}
 	}
-	var groups [][]chain.StoreCode
+	var groups []Cohort
 	for _, group := range l.Catalog.StoreGroups {
-		isElsewhere := func(code chain.StoreCode) bool { return !slices.Contains(shards, l.StoreLayouts[code].Shard) }
-		groups = append(groups, slices.DeleteFunc(slices.Clone(group.Stores), isElsewhere))
+		groups = append(groups, Cohort{Name: "group " + group.ID, Stores: slices.Sorted(slices.Values(group.Stores))})
 	}
-	groups = sortLargeSets(groups)
-	sets = append(sets, groups[:min(len(groups), maxGroupCohorts)]...)
+	groups = sortCohorts(groups)
+	cohorts = append(cohorts, groups[:min(len(groups), maxGroupCohorts)]...)
+	getRegion := func(code chain.StoreCode) string { return l.Catalog.Regions[l.StoreLayouts[code].region].ID }
 	seriesCount := 0
-	for index, set := range sets {
-		sets = append(sets, splitStores(set, func(code chain.StoreCode) uint32 { return l.StoreLayouts[code].region })...)
+	for index, cohort := range cohorts {
+		cohorts = append(cohorts, cohort.splitStores("region", getRegion)...)
 		if index == 0 {
-			seriesCount = min(len(sets), maxSeriesCohorts)
+			seriesCount = min(len(cohorts), maxSeriesCohorts)
 		}
 	}
-	for index, set := range sets[:min(len(sets), maxCohorts)] {
-		stores := make([]sums.Bitmap, len(shards))
-		for _, code := range set {
-			store := &l.StoreLayouts[code]
-			stores[slices.Index(shards, store.Shard)].Add(int(store.IndexInShard))
-		}
-		hasProducts := index == 0 || l.Columns.GetCount() <= maxCohortColumns
-		cohorts = append(cohorts, sums.Cohort{Stores: stores, HasSeries: index < seriesCount, HasProducts: hasProducts})
+	cohorts = cohorts[:min(len(cohorts), maxCohorts)]
+	for index := range cohorts {
+		cohorts[index].HasSeries = index < seriesCount
+		cohorts[index].HasProducts = index == 0 || l.Columns.GetCount() <= maxCohortColumns
 	}
 	return cohorts
 }
 
-// splitStores divides codes by getKey, and returns the result of sortLargeSets.
-func splitStores(codes []chain.StoreCode, getKey func(chain.StoreCode) uint32) (sets [][]chain.StoreCode) {
-	byKey := map[uint32][]chain.StoreCode{}
-	for _, code := range codes {
-		byKey[getKey(code)] = append(byKey[getKey(code)], code)
+// splitStores divides the stores by the value of a dimension, and returns the result of sortCohorts.
+func (c *Cohort) splitStores(dimension string, getValue func(chain.StoreCode) string) (parts []Cohort) {
+	byValue := map[string][]chain.StoreCode{}
+	for _, code := range c.Stores {
+		value := getValue(code)
+		byValue[value] = append(byValue[value], code)
 	}
-	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		sets = append(sets, byKey[key])
+	for _, value := range slices.Sorted(maps.Keys(byValue)) {
+		parts = append(parts, Cohort{Name: fmt.Sprintf("%s/%s=%q", c.Name, dimension, value), Stores: byValue[value]})
 	}
-	return sortLargeSets(sets)
+	return sortCohorts(parts)
 }
 
-// sortLargeSets returns those of sets that have minClassSize stores, largest first.
-func sortLargeSets(sets [][]chain.StoreCode) [][]chain.StoreCode {
-	slices.SortStableFunc(sets, func(a, b []chain.StoreCode) int { return len(b) - len(a) })
-	return slices.DeleteFunc(sets, func(set []chain.StoreCode) bool { return len(set) < minClassSize })
+// sortCohorts returns those of cohorts that have a store, largest first.
+func sortCohorts(cohorts []Cohort) []Cohort {
+	slices.SortStableFunc(cohorts, func(a, b Cohort) int { return len(b.Stores) - len(a.Stores) })
+	return slices.DeleteFunc(cohorts, func(cohort Cohort) bool { return len(cohort.Stores) == 0 })
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/storesum/storesum/client/model"
@@ -35,6 +36,8 @@ type Layout struct {
 	CategoryOrder []cell.Product
 	Columns       *sums.Columns
 	Measures      []measures.Definition
+	// Cohorts caches what package cohort derives from the layout.
+	Cohorts atomic.Value
 
 	sharedSelections, listSelections memo.Cache[*Selection]
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unique"
 
 	"github.com/storesum/storesum/client/model"
@@ -31,6 +32,8 @@ type Selection struct {
 	// Calendars lists the distinct calendars of the stores, and TradingDays bounds the dates of each one's stores.
 	Calendars   []*Calendar
 	TradingDays []cell.DayRange
+	// Cohorts caches how package cohort divides the stores.
+	Cohorts atomic.Value
 
 	shardsByCode []*ShardSelection
 	// groupSets holds the stores of each group. It is nil if there is one group, or one for each store.

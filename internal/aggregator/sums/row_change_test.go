@@ -12,11 +12,11 @@ func TestColumnChangeKernelsAgreeWithTheValues(t *testing.T) {
 	const columnCount = 130
 	random := rand.New(rand.NewPCG(3, 4))
 	expectedSums, expectedColumns := make([]block.Values, columnCount), make(Bitmap, countWords(columnCount))
-	kernels := []func([]block.Values, Bitmap, rowChange, int64){addColumnChanges, addColumnChangesPortably}
+	kernels := []func([]block.Values, Bitmap, RowChange, int64){addColumnChanges, addColumnChangesPortably}
 	sums := [][]block.Values{slices.Clone(expectedSums), slices.Clone(expectedSums)}
 	columns := []Bitmap{slices.Clone(expectedColumns), slices.Clone(expectedColumns)}
 	for entryCount := range 40 {
-		var entries rowChange
+		var entries RowChange
 		sign := int64(1 - 2*random.IntN(2))
 		for range entryCount {
 			var values block.Values
@@ -28,7 +28,7 @@ func TestColumnChangeKernelsAgreeWithTheValues(t *testing.T) {
 					expectedColumns.Add(column)
 				}
 			}
-			entries.appendColumn(Column(column), &values)
+			entries.AppendColumn(Column(column), &values)
 		}
 		for index, kernel := range kernels {
 			kernel(sums[index], columns[index], entries, sign)

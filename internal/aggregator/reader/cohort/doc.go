@@ -1,0 +1,15 @@
+// Package cohort is the reader.Part that holds the sums of the whole chain for each cohort of stores, over the
+// dashboard's presets. docs/internals/sums.md describes it. For every source, cohort and day, in every View:
+//
+//	sum over the shards' cuts = packed sums of the generation + changes of the frames + the layer of the chain's time
+//
+// No term depends on the number of shards or replica groups.
+//
+//	shape.go, membership.go   the sources, days and cohorts of a generation
+//	catalog.go                the digests that tie sums to a catalog
+//	seal.go, section.go       the sealer's changes between two cuts
+//	view.go, changed_sums.go  following the frames
+//	read.go                   what a View serves, and reading it
+//	load.go, build.go         a new generation: on the reader, and on a replica
+//	layers.go                 what the chain's time changes for closed stores
+package cohort

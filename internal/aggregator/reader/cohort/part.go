@@ -1,0 +1,278 @@
+package cohort
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sourcegraph/conc"
+
+	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/cut"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/reader"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+const (
+	maintenanceInterval = 250 * time.Millisecond
+	// After a load that failed, or whose sums did not last for maxLoadDelay, the time until the next doubles up to that.
+	// An import can invalidate one load after another.
+	maxLoadDelay = time.Minute
+	// unreachableTimeout is how long a node without sums counts as starting while some replica group cannot be reached.
+	unreachableTimeout = 5 * time.Second
+	// maxChangedBytes is the size of a generation's changes from which a new one is loaded.
+	maxChangedBytes = 512 << 20
+)
+
+// The indexes of Part.views.
+const (
+	servingSlot = iota
+	// incomingSlot has a loaded generation that follows the frames, and still lacks its layers.
+	incomingSlot
+)
+
+// Options holds what a Part needs of its node. No function may block.
+type Options struct {
+	GetLayout func() *layout.Layout
+	// GetTime returns the chain's time in Unix seconds, and its business date.
+	GetTime func() (now int64, today cell.Day)
+	// HasShardSums reports whether the node has built and prepared the sums of its own shards.
+	HasShardSums func() bool
+	Logger       *slog.Logger
+}
+
+// Part implements reader.Part. Pin returns a *View.
+type Part struct {
+	options Options
+	views   [incomingSlot + 1]atomic.Pointer[View]
+	// isLoading is set while the node lacks sums, and expects to get them soon.
+	isLoading atomic.Bool
+	// builds holds a *build by its shape and shards.
+	builds sync.Map
+
+	// mutex orders the changes of views, and guards the fields below.
+	mutex sync.Mutex
+	// cuts holds, by shard, that of the last frame.
+	cuts []cut.ID
+	// recorded has the frames that a load in progress has yet to follow, while isRecording.
+	recorded    []frame
+	isRecording bool
+}
+
+// New returns a Part without sums.
+func New(options Options) *Part {
+	p := &Part{options: options}
+	p.isLoading.Store(true)
+	return p
+}
+
+// StageChanges implements reader.Part.
+func (p *Part) StageChanges(shard chain.ShardCode, encoded []byte) (staged any, byteCount int, _ error) {
+	s, byteCount, err := decodeSection(shard, encoded)
+	if err != nil {
+		return nil, 0, err
+	}
+	s.catalog = getCatalog(p.options.GetLayout())
+	s.catalog.listCohorts() // ApplyChanges may need them.
+	return s, byteCount, nil
+}
+
+// ApplyChanges implements reader.Part.
+func (p *Part) ApplyChanges(shard chain.ShardCode, base, next cut.ID, staged any) {
+	f := frame{shard: shard, base: base, next: next}
+	f.section, _ = staged.(*section)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cuts = append(p.cuts, make([]cut.ID, max(0, int(shard)+1-len(p.cuts)))...)
+	p.cuts[shard] = next
+	if p.isRecording {
+		p.recorded = append(p.recorded, f)
+	}
+	for slot := range p.views {
+		if v := p.views[slot].Load(); v != nil {
+			p.views[slot].Store(v.copyAfterFrame(f))
+		}
+	}
+}
+
+// Pin implements reader.Part.
+func (p *Part) Pin() any {
+	if v := p.views[servingSlot].Load(); v != nil {
+		return v
+	}
+	return nil
+}
+
+// Unpin implements reader.Part.
+func (p *Part) Unpin(any) {}
+
+// IsLoaded implements reader.Part.
+func (p *Part) IsLoaded() bool { return !p.isLoading.Load() }
+
+func (p *Part) listCuts() []cut.ID {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.cuts)
+}
+
+// startRecording returns the cuts that the recorded frames follow.
+func (p *Part) startRecording() []cut.ID {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isRecording = true
+	return slices.Clone(p.cuts)
+}
+
+// followRecordedFrames makes the successor of v the incoming view. It holds the mutex only for the last few frames.
+func (p *Part) followRecordedFrames(v *View) {
+	for isLast := false; !isLast; {
+		p.mutex.Lock()
+		frames := p.recorded
+		p.recorded, isLast = nil, len(frames) == 0
+		if isLast {
+			p.isRecording = false
+			p.views[incomingSlot].Store(v)
+		}
+		p.mutex.Unlock()
+		for _, f := range frames {
+			v = v.copyAfterFrame(f)
+		}
+	}
+}
+
+// endLoad makes the incoming view the serving one, or drops it.
+func (p *Part) endLoad(isServing bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isRecording, p.recorded = false, nil
+	if v := p.views[incomingSlot].Swap(nil); isServing {
+		p.views[servingSlot].Store(v)
+	}
+}
+
+// editView replaces the view in slot with an edited copy.
+func (p *Part) editView(slot int, edit func(*View)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	next := *p.views[slot].Load()
+	edit(&next)
+	p.views[slot].Store(&next)
+}
+
+// Maintain implements reader.Part.
+func (p *Part) Maintain(ctx context.Context, owners reader.Owners) {
+	var group conc.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		repeatUntilDone(ctx, func() {
+			if v := p.views[servingSlot].Load(); v != nil {
+				v.applyAllMoves()
+			}
+		})
+	})
+	group.Go(func() {
+		repeatUntilDone(ctx, func() {
+			if err := p.loadLayers(ctx, owners, servingSlot); err != nil {
+				p.options.Logger.Debug("cannot load the cohorts' sums at the chain's time", "error", err)
+			}
+		})
+	})
+	l := &loader{Part: p, owners: owners}
+	repeatUntilDone(ctx, func() { l.loadIfDue(ctx) })
+}
+
+func repeatUntilDone(ctx context.Context, work func()) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		work()
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+}
+
+// loader decides when a Part loads a new generation.
+type loader struct {
+	*Part
+	owners reader.Owners
+	// endTime is when the last load ended, and delay the least time from then until the next.
+	endTime time.Time
+	delay   time.Duration
+	// unreachableTime is when the probes began to fail, or zero.
+	unreachableTime time.Time
+	// currentMembers has been found to include the cohorts of currentCatalog.
+	currentMembers *membership
+	currentCatalog *catalog
+}
+
+// hasAllShards reports whether v follows every shard of c that has stores.
+func (v *View) hasAllShards(c *catalog) bool {
+	for shard := range c.Shards {
+		if len(c.Shards[shard].Stores) > 0 && (shard >= len(v.cuts) || v.cuts[shard] == cut.ID{}) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkView reports whether v, which may be nil, serves most pages, and whether it is also all that a new one would be.
+func (l *loader) checkView(v *View, c *catalog, today cell.Day) (isUsable, isCurrent bool) {
+	if v == nil {
+		return false, false
+	}
+	fit := v.digests.getFit(c)
+	if !v.hasAllShards(c) || !fit.hasDepartments || len(fit.staleShards) > 0 || v.dividedCohorts.Contains(0) ||
+		today < v.today || today > v.today+1 {
+		return false, false
+	}
+	if (l.currentMembers != v.members || l.currentCatalog != c) && v.members.addStores(c).includes(c.getMembership()) {
+		l.currentMembers, l.currentCatalog = v.members, c
+	}
+	return true, l.currentMembers == v.members && l.currentCatalog == c && today == v.today &&
+		len(v.dividedCohorts) == 0 && v.changedBytes.Load() < maxChangedBytes
+}
+
+func (l *loader) loadIfDue(ctx context.Context) {
+	c := getCatalog(l.owners.GetLayout())
+	_, today := l.options.GetTime()
+	isUsable, isCurrent := l.checkView(l.views[servingSlot].Load(), c, today)
+	if isCurrent || time.Since(l.endTime) < l.delay {
+		return
+	}
+	if err := l.probeGroups(ctx, l.owners, c); err != nil {
+		if l.unreachableTime.IsZero() || errors.Is(err, errReplicaStarting) {
+			l.unreachableTime = time.Now()
+		} else if time.Since(l.unreachableTime) > unreachableTimeout {
+			l.isLoading.Store(false)
+		}
+		return
+	}
+	// Owners answer what the view cannot, so at a low priority their scans would starve the load that ends them.
+	class := budget.Bulk
+	if !isUsable {
+		class = budget.Interactive
+	}
+	if time.Since(l.endTime) > maxLoadDelay {
+		l.delay = 0
+	}
+	l.isLoading.Store(!isUsable && (l.delay == 0 || l.isLoading.Load()))
+	start := time.Now()
+	err := l.loadGeneration(ctx, l.owners, c, today, class)
+	l.endTime, l.unreachableTime, l.delay = time.Now(), time.Time{}, min(max(2*l.delay, maintenanceInterval), maxLoadDelay)
+	if err == nil || l.delay > unreachableTimeout {
+		l.isLoading.Store(false)
+	}
+	if err == nil {
+		l.options.Logger.Info("loaded the cohorts' sums", "today", today, "duration", time.Since(start))
+	} else if ctx.Err() == nil {
+		l.options.Logger.Warn("cannot load the cohorts' sums; the replicas answer until a retry", "error", err)
+	}
+}

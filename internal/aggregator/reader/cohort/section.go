@@ -1,0 +1,201 @@
+package cohort
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// maxColumnCount exceeds the number of columns of any catalog.
+const maxColumnCount = 4 * chain.MaxProducts
+
+// stamp holds what reads must know about one shard's sums at a cut.
+type stamp struct {
+	// excluded has the cut's unavailable stores, which the sums leave out.
+	excluded []chain.StoreCode
+	// firstHourlyDay is that of sums.FindFirstHourlyDay under which the pairs were formed.
+	firstHourlyDay cell.Day
+	// expiredEnd follows the last day of which the sealer has expired hours.
+	expiredEnd cell.Day
+	// unfinishedDays has the result of sums.Snapshot.ListUnfinishedDays.
+	unfinishedDays []cell.DayRange
+}
+
+// section holds the changes of one shard between two states. It refers to no reader's shape, so it serves every
+// generation whose scope it includes. It is immutable.
+type section struct {
+	stamp
+	scope sums.Scope
+	// digests has those of the catalogs of both states.
+	digests          []catalogDigest
+	affectsChainTime bool
+	columnCount      int
+	// classes has the changed stores of each of the sealer's classes, ascending.
+	classes [][]chain.StoreCode
+	sources []sourceChanges
+	// catalog is the reader's when the section arrived.
+	catalog *catalog
+}
+
+type sourceChanges struct {
+	id      sums.SourceID
+	changes []change
+}
+
+// change is the sum of the sums.Change values with equal fields.
+type change struct {
+	class        int32
+	day          cell.Day
+	slot         uint8
+	isOnlyHourly bool
+	row          sums.RowChange
+}
+
+// appendHeader appends all fields of s but sources.
+func (s *section) appendHeader(output []byte) []byte {
+	output = appendDays(appendStores(output, s.excluded), s.firstHourlyDay, s.expiredEnd)
+	output = appendUints(output, len(s.unfinishedDays))
+	for _, days := range s.unfinishedDays {
+		output = appendDays(output, days.First, days.Last)
+	}
+	output = appendUints(appendScope(output, &s.scope), len(s.digests))
+	for _, d := range s.digests {
+		output = appendUints(output, d.storeCount, d.productCount, convertToInt(d.hasUnknownProducts))
+		output = appendUints(output, d.stores, d.columns[0], d.columns[1])
+	}
+	output = appendUints(output, convertToInt(s.affectsChainTime), s.columnCount, len(s.classes))
+	for _, stores := range s.classes {
+		output = appendStores(output, stores)
+	}
+	return output
+}
+
+// compareChanges puts the changes of one source together, and within it those that are merged.
+func compareChanges(a, b sums.Change) int {
+	getKey := func(c *sums.Change) int64 {
+		key := (int64(c.Source.Offset)*int64(sourceKindCount)+int64(encodeSourceKind(c.Source)))<<17 | int64(c.Day)
+		return key<<8 | int64(2*c.Slot+convertToInt(c.IsOnlyHourly))
+	}
+	return cmp.Or(cmp.Compare(getKey(&a), getKey(&b)), cmp.Compare(a.Class, b.Class))
+}
+
+var rowSumPool = sync.Pool{New: func() any { return new(sums.RowSum) }}
+
+// appendRows appends sign times changes, which it sorts and merges.
+func appendRows(output []byte, changes []sums.Change, columnCount int, sign int64) []byte {
+	slices.SortFunc(changes, compareChanges)
+	sum := rowSumPool.Get().(*sums.RowSum)
+	sum.SetColumnCount(columnCount)
+	countsOffset, rowCount, columnTotal := len(output), 0, 0
+	output = append(output, make([]byte, 8)...)
+	for index, c := range changes {
+		sum.Add(c.Row, sign*c.Sign)
+		if index+1 < len(changes) && compareChanges(c, changes[index+1]) == 0 {
+			continue
+		}
+		columns := slices.DeleteFunc(sum.ListColumns(), func(column sums.Column) bool { return sum.Values[column].IsEmpty() })
+		if len(columns) == 0 {
+			continue
+		}
+		output = appendDays(output, c.Source.Offset, c.Day)
+		output = appendUints(output, encodeSourceKind(c.Source), int(c.Class), c.Slot, convertToInt(c.IsOnlyHourly))
+		output = appendColumns(output, columns, sum.Values)
+		rowCount, columnTotal = rowCount+1, columnTotal+len(columns)
+	}
+	rowSumPool.Put(sum)
+	binary.LittleEndian.PutUint64(output[countsOffset:], uint64(rowCount)<<32|uint64(columnTotal))
+	return output
+}
+
+// appendColumns appends the values of columns, which ascend, and clears them.
+func appendColumns(output []byte, columns []sums.Column, values []block.Values) []byte {
+	output = appendUints(output, len(columns))
+	var previous sums.Column
+	for _, column := range columns {
+		output = append(appendUints(output, int(column-previous)), 0)
+		maskOffset := len(output) - 1
+		for measure, value := range &values[column] {
+			if value != 0 {
+				output = binary.AppendVarint(output, value)
+				output[maskOffset] |= 1 << measure
+			}
+		}
+		previous, values[column] = column, block.Values{}
+	}
+	return output
+}
+
+// readColumns appends the result of appendColumns to row.
+func (d *decoder) readColumns(row *sums.RowChange, columnCount int) {
+	column := 0
+	for range d.readCount() {
+		column += d.readIndex(columnCount - column)
+		if d.requireValid(len(d.data) > 0); d.err != nil {
+			return
+		}
+		var values block.Values
+		mask := d.data[0]
+		for d.data = d.data[1:]; mask != 0; mask &= mask - 1 {
+			values[bits.TrailingZeros8(mask)] = d.readInt()
+		}
+		row.AppendColumn(sums.Column(column), &values)
+	}
+}
+
+// decodeSection also returns the section's size in memory.
+func decodeSection(shard chain.ShardCode, data []byte) (_ *section, byteCount int, _ error) {
+	d, s := &decoder{data: data}, &section{}
+	s.excluded, s.firstHourlyDay, s.expiredEnd = d.readStores(), d.readDay(), d.readDay()
+	for range d.readCount() {
+		s.unfinishedDays = append(s.unfinishedDays, d.readDays())
+	}
+	s.scope = d.readScope()
+	for range d.readCount() {
+		s.digests = append(s.digests, catalogDigest{
+			shard: shard, storeCount: d.readIndex(chain.MaxStores + 1), productCount: d.readIndex(chain.MaxProducts + 1),
+			hasUnknownProducts: d.readBool(), stores: d.readUint(), columns: [...]uint64{d.readUint(), d.readUint()},
+		})
+	}
+	s.affectsChainTime, s.columnCount = d.readBool(), d.readIndex(maxColumnCount)
+	for range d.readCount() {
+		s.classes = append(s.classes, d.readStores())
+	}
+	if d.requireValid(len(d.data) >= 8 && len(s.digests) > 0); d.err != nil {
+		return nil, 0, d.err
+	}
+	counts := binary.LittleEndian.Uint64(d.data)
+	d.data = d.data[8:]
+	if d.requireValid(8*(counts>>32)+2*uint64(uint32(counts)) <= uint64(len(d.data))); d.err != nil {
+		return nil, 0, d.err
+	}
+	changes, rows := make([]change, counts>>32), make(sums.RowChange, 0, uint32(counts))
+	for index := range changes {
+		offset, day, kind := d.readDay(), d.readDay(), d.readIndex(sourceKindCount)
+		id := sums.SourceID{Offset: offset, Kind: sums.Kind(kind / 4), IsEarlier: kind&2 != 0, IsWeekly: kind&1 != 0}
+		changes[index] = change{
+			class: int32(d.readIndex(len(s.classes))), day: day, slot: uint8(d.readIndex(block.BreakdownSlot + 1)),
+			isOnlyHourly: d.readBool(),
+		}
+		start := len(rows)
+		d.readColumns(&rows, s.columnCount)
+		changes[index].row = rows[start:]
+		if last := len(s.sources) - 1; last >= 0 && s.sources[last].id == id {
+			s.sources[last].changes = s.sources[last].changes[:len(s.sources[last].changes)+1]
+		} else {
+			d.requireValid(!slices.ContainsFunc(s.sources, func(other sourceChanges) bool { return other.id == id }))
+			s.sources = append(s.sources, sourceChanges{id, changes[index : index+1]})
+		}
+		if d.err != nil {
+			break
+		}
+	}
+	return s, len(changes)*int(unsafe.Sizeof(changes[0])) + cap(rows)*int(unsafe.Sizeof(rows[0])), d.finish()
+}
