@@ -56,10 +56,14 @@ func (w *world) startPage(p *process, done func(page)) {
 		}
 	}
 	p.runStep(func() {
-		p.node.ConfirmCatalog(func(hasHalf bool) {
-			isConfirmed = hasHalf
-			finishStep()
-		})
+		if p.register == nil { // A server's confirmation can rely on the register's exclusions.
+			pendingCount, isConfirmed = 1, true
+		} else {
+			p.node.ConfirmCatalog(func(hasHalf bool) {
+				isConfirmed = hasHalf
+				finishStep()
+			})
+		}
 		p.cuts.node.StartRead([]chain.ShardCode{0, 1}, func(verdicts []cut.Verdict) {
 			result = p.cuts.buildPage(verdicts, startedAt)
 			finishStep()
@@ -69,7 +73,7 @@ func (w *world) startPage(p *process, done func(page)) {
 
 // startFollowingRead aims at the moment after an ack or an answer.
 func (w *world) startFollowingRead() {
-	if w.cuts != nil && !w.isScripted {
+	if !w.isScripted {
 		w.schedule(0, func() {
 			p := w.drawAggregator().process
 			w.startPage(p, func(result page) { w.readFromOwners(p, result, func(bool) {}) })
@@ -83,7 +87,14 @@ func (c *cutProcess) buildPage(verdicts []cut.Verdict, startedAt time.Duration) 
 	result := page{map[chain.StoreCode]storeAnswer{}, verdicts}
 	for store := range chain.StoreCode(storeCount) {
 		listed := &p.catalog.Stores[store]
-		state, totals := verdicts[listed.Shard].GetStore(store), c.totals[listed.Shard][store]
+		verdict, data := verdicts[listed.Shard], c.applied[listed.Shard]
+		if verdict.Cut == nil || slices.Contains(verdict.ListUnready(), store) || data.states == nil {
+			continue
+		}
+		if data.states.ID != verdict.Cut.ID {
+			w.reportFailure("%s has data of cut %v for a verdict with cut %v", p.id, data.states.ID, verdict.Cut.ID)
+		}
+		state, totals := data.states.GetStore(store), data.totals[store]
 		if state.IsUnavailable || replica.IsRestored(state.Summary, state.RestoreEpoch, listed) {
 			continue
 		}
@@ -130,7 +141,8 @@ func (w *world) readFromOwners(p *process, result page, done func(isServed bool)
 		}
 	}
 	serveRead := func(owner *cutProcess) {
-		totals, isPublished := owner.published[cutID]
+		published, isPublished := owner.published[cutID]
+		totals := published.totals
 		if !isPublished {
 			return
 		}
