@@ -154,6 +154,9 @@ func (c benchmarkChain) maintainSums() time.Duration {
 			if err := node.maintainShards(c.t.Context(), node.getRevision(), node.readMaintenanceTime()); err != nil {
 				c.t.Fatal(err)
 			}
+			if node.hasBuiltSums.Load() {
+				c.refreshCohorts(0)
+			}
 		}
 	})
 }
@@ -222,8 +225,7 @@ func BenchmarkPage(b *testing.B) {
 		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
 	}
 	c.publishHours(0, 1, 1) // Most pages are read beside the changes of an hour.
-	c.nodes[0].AdvanceSums()
-	c.nodes[0].advanceGroups()
+	c.refreshCohorts(0)
 	for _, mix := range slices.Compact([]string{workload.PageMix, *benchmarkChainMix}) {
 		b.Run(mix, func(b *testing.B) { runPages(b, mix, func(int) {}) })
 	}
@@ -233,9 +235,9 @@ func BenchmarkPage(b *testing.B) {
 		fmt.Printf("the maintenance after a storm took %s of CPU time\n", c.maintainSums())
 		runPages(b, workload.PageMix, func(index int) {
 			c.publishHours(index%groupCount, groupCount, 1)
-			advanceTime += measureCPUTime(c.nodes[0].AdvanceSums)
+			advanceTime += measureCPUTime(c.sealCuts)
 			if index%125 == 0 { // That is maintenanceInterval at 500 pages a second.
-				followTime += measureCPUTime(c.nodes[0].advanceGroups)
+				followTime += measureCPUTime(func() { c.refreshCohorts(0) })
 			}
 		})
 		b.ReportMetric(advanceTime.Seconds()*1000*float64(groupCount)/float64(b.N), "advance-ms/storm")

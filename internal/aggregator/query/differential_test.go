@@ -71,9 +71,6 @@ func listRandomAnswers(t *testing.T, seed uint64) (answers []string) {
 	g.publishHistory()
 	for round := range 6 {
 		g.publishDoubts()
-		if round%2 == 1 {
-			g.prepareGroups(len(g.nodes) - 1)
-		}
 		for node := range g.nodes { // The chain's time depends on the last statuses that a node has of the other shards.
 			g.execute(node, &model.Query{From: g.last.String(), To: g.last.String(), AllowPartial: true})
 		}

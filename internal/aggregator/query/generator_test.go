@@ -27,6 +27,8 @@ type generator struct {
 	isHealthy bool
 	// hasOnlyKnownProducts keeps store 5 from sending the products of a later catalog.
 	hasOnlyKnownProducts bool
+	// hasNoSpanCells rules out the multi-day cells of old gateways, which only owners serve.
+	hasNoSpanCells bool
 }
 
 func pick[T any](g *generator, values ...T) T { return values[g.IntN(len(values))] }
@@ -142,6 +144,9 @@ func (g *generator) drawDay(changes map[cell.Key]cell.Values, store *chain.Store
 		changes[cell.Key{Day: day, Slot: hour.Slot, Product: product}] = g.drawValues(product)
 	}
 	getDayKey := func(view cell.View, product cell.Product, span uint16) cell.Key {
+		if g.hasNoSpanCells {
+			span = 0
+		}
 		return cell.Key{Day: day, Slot: cell.NoSlot, View: view, Product: product, Span: span}
 	}
 	if g.IntN(4) == 0 {

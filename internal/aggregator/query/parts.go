@@ -3,6 +3,7 @@ package query
 import (
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/aggregator/reader"
+	"github.com/storesum/storesum/internal/aggregator/reader/cohort"
 )
 
 // maxPartCount bounds the result of newReaderParts.
@@ -17,8 +18,10 @@ type readerPart struct {
 
 // newReaderParts returns the Parts in the order of a frame's sections, which is also that in which they are offered
 // each group of queries.
-func newReaderParts(options Options) []readerPart {
-	return []readerPart{}
+func (c *Coordinator) newReaderParts() []readerPart {
+	return []readerPart{
+		{c.newCohortPart(), func(view any) scan.ReaderSums { return (*scan.CohortSums)(view.(*cohort.View)) }},
+	}
 }
 
 // pinParts runs under the node's mutex.

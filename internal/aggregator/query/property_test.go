@@ -39,7 +39,6 @@ func TestQueriesMatchReference(t *testing.T) {
 				}
 				if round%2 == int(seed%3) {
 					g.rebuildSums(0)
-					g.prepareGroups(len(g.nodes) - 1)
 				}
 				for range 10 {
 					g.checkQuery(g.drawQuery())

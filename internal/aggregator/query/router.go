@@ -25,7 +25,7 @@ type router struct {
 	// meanAttemptDuration is a moving average, as a time.Duration.
 	meanAttemptDuration atomic.Int64
 	replicas            sync.Map // Node id to *hedge.Replica.
-	// isBuildingSums is set while this node lacks a base, or has no usable sums of a replica group.
+	// isBuildingSums is set while this node lacks a base.
 	isBuildingSums atomic.Bool
 }
 

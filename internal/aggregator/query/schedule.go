@@ -13,7 +13,6 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/aggregator/sums"
-	"github.com/storesum/storesum/internal/cell"
 )
 
 const (
@@ -91,9 +90,9 @@ func (x *execution) queueTasks(
 	for index := range comparisons {
 		comparisons[index].Reservation = x.reservation
 	}
-	plans, views := x.listPlans(), x.listViews(snapshots)
+	plans := x.listPlans()
 	for jobIndex, j := range x.jobs {
-		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons, views)
+		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons)
 		jobInputs[jobIndex] = inputs
 		for index := range inputs {
 			if sums.err == nil {
@@ -128,14 +127,6 @@ func (x *execution) applyChainTime(owned []ownedShard) []ownedShard {
 	if chainTime == 0 && overdueThrough == 0 {
 		return owned
 	}
-	// Repeating the time of the last scan, where that changes no result, saves two moves of each replica group.
-	lastTime := x.lastChainTime.Load()
-	isAffected := func(j job) bool { return mayBeOpen(j.plan.Last, time.Unix(lastTime, 0)) }
-	if chainTime == 0 && !slices.ContainsFunc(x.jobs, isAffected) {
-		chainTime = lastTime
-	}
-	x.lastChainTime.Store(cmp.Or(chainTime, lastTime))
-	x.lastOverdue.Store(overdueThrough)
 	owned = slices.Clone(owned)
 	for index := range owned {
 		owned[index].snapshot = copyAtTimes(owned[index].snapshot, chainTime, overdueThrough)
@@ -145,12 +136,10 @@ func (x *execution) applyChainTime(owned []ownedShard) []ownedShard {
 
 // copyAtTimes applies the times of a querypb.Spec, which may be 0, to snapshot.
 func copyAtTimes(snapshot *sums.Snapshot, chainTime, overdueThrough int64) *sums.Snapshot {
-	// overdueThrough trails the coordinator's clock by up to 75 minutes. The rest allows for the other replicas' clocks.
-	const clockMargin = 2 * cell.SecondsPerHour
 	if chainTime != 0 {
 		snapshot = snapshot.CopyAtTime(chainTime)
 	}
-	return snapshot.CopyWithRetention(overdueThrough + clockMargin)
+	return snapshot.CopyWithRetention(overdueThrough + sums.RetentionClockMargin)
 }
 
 // findSpanCells sets the late postings that only owners have, in the first job of each scope.
@@ -172,13 +161,13 @@ func (x *execution) findSpanCells(result *shardResult, owned []ownedShard) error
 
 // listShardInputs returns those of owned that p selects, without the unavailable stores.
 func (x *execution) listShardInputs(
-	p *scan.Plan, owned []ownedShard, comparisons []scan.ComparisonCache, views []*sums.View,
+	p *scan.Plan, owned []ownedShard, comparisons []scan.ComparisonCache,
 ) []scan.ShardInput {
 	inputs := make([]scan.ShardInput, 0, min(len(owned), len(p.Selection.Shards)))
 	for index, shard := range owned {
 		if stores := p.Selection.FindShard(shard.code); stores != nil {
 			inputs = append(inputs, scan.ShardInput{
-				Snapshot: shard.snapshot, Comparisons: &comparisons[index], View: views[index],
+				Snapshot: shard.snapshot, Comparisons: &comparisons[index],
 				Stores: x.revision.RemoveStores(stores, x.unavailable),
 			})
 		}

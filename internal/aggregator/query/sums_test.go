@@ -33,7 +33,6 @@ func (g *generator) checkQueries() {
 	}
 	for index := range g.nodes {
 		g.checkSums(index)
-		g.prepareGroups(index)
 		g.checkQuery(&model.Query{From: g.first.String(), To: g.last.String(), CompareDays: 7, GroupBy: []string{"store"}})
 	}
 }
@@ -66,15 +65,6 @@ func (g *generator) rebuildSums(nodeIndex int) {
 		days := []cell.DayRange{{First: g.first, Last: g.last}, {First: g.pickDay(), Last: g.last}}
 		assertEqual(g.t, shard.Prepare(sums.Presets{1: days, 7: days, 28: days}), nil)
 	}
-	g.prepareGroups(nodeIndex)
-}
-
-// prepareGroups keeps the groups that are not outdated, so they follow all later publications.
-func (g *generator) prepareGroups(nodeIndex int) {
-	node := g.nodes[nodeIndex]
-	days := []cell.DayRange{{First: g.first, Last: g.last}, {First: g.last - 6, Last: g.last + 2}}
-	l, presets := node.getRevision(), sums.Presets{1: days, 7: days, 28: days}
-	assertEqual(g.t, node.prepareGroups(g.t.Context(), l, node.listHeldShards(l), presets), nil)
 }
 
 // countBuilds returns the number of bases that the nodes have built since their start.

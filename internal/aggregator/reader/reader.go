@@ -93,10 +93,13 @@ func (s *Snapshot) GetStatus(tracker *coverage.Tracker) *coverage.ChainStatus {
 func (r *Reader) MaintainParts(ctx context.Context) {
 	var group sync.WaitGroup
 	for index, part := range r.parts {
-		group.Go(func() { part.Maintain(ctx, partOwners{r, uint32(index)}) })
+		group.Go(func() { part.Maintain(ctx, r.GetOwners(index)) })
 	}
 	group.Wait()
 }
+
+// GetOwners returns the argument of Maintain for the Part at index.
+func (r *Reader) GetOwners(index int) Owners { return partOwners{r, uint32(index)} }
 
 // IsLoaded reports whether each Part is.
 func (r *Reader) IsLoaded() bool {

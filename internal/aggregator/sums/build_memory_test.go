@@ -9,7 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -72,21 +71,5 @@ func TestBuildOfAFewCellsTakesLittleMemory(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > 16<<20 {
 		t.Errorf("a build allocated %d MiB for %d cells", allocatedBytes>>20, len(f.cells[0]))
-	}
-}
-
-func TestGroupOfManyCategoriesIsBuiltInParts(t *testing.T) {
-	f := newFixture(t, 1, 3)
-	f.catalog.Products = append(f.catalog.Products, slices.Repeat(f.catalog.Products[2:3], 3*maxBuildColumns/2)...)
-	f.addStores(1)
-	f.releaseHistory()
-	f.maintain()
-	f.checkView(f.advance(), f.newView(f.advance()))
-
-	var builder cohortBuilder
-	sums, cohort := f.group.offsets[0], f.group.cohorts[0].Cohort
-	f.requireSuccess(builder.buildSums(&sums.sources[0].cohorts[0], sums.sources[0], &cohort, sums.positions))
-	if length := cap(builder.vector.buffer); length > block.MeasureCount*pageLanes*maxBuildColumns*9/8 {
-		t.Errorf("the builder's vector has %d MiB for %d columns", 8*length>>20, f.schema.Columns.GetCount())
 	}
 }

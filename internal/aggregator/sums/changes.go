@@ -130,7 +130,7 @@ func FindChanges(older, newer State, scope *Scope, classes []int32) (*Changes, e
 	return new(f.Changes), nil
 }
 
-// readLog sets log, and divides the stores. Without a complete log, only those with the same head are kept.
+// readLog sets log, and divides the stores. Without a complete log, only those with the same version are kept.
 func (f *changeFinder) readLog() {
 	oldStores := f.older.Schema.listAllStores() // A later store has no older cells, so the log has all of its sums.
 	f.kept = make(Bitmap, len(f.newer.stores)).setDifference(oldStores, f.older.stores)
@@ -143,7 +143,7 @@ func (f *changeFinder) readLog() {
 			f.err = errOtherColumns
 		}
 		for store := range f.kept.IterateStores {
-			if f.older.getHead(store) != f.newer.getHead(store) {
+			if f.older.getVersion(store) != f.newer.getVersion(store) {
 				f.kept.remove(store)
 			}
 		}
@@ -151,7 +151,7 @@ func (f *changeFinder) readLog() {
 		break
 	}
 	for store := range f.newer.Schema.Stores {
-		if f.older.getHead(store) == (crdt.Head{}) && f.newer.getHead(store) == (crdt.Head{}) { // It has no cells.
+		if f.older.getVersion(store) == (storeVersion{}) && f.newer.getVersion(store) == (storeVersion{}) { // It has no cells.
 			for _, stores := range [...]Bitmap{f.kept, f.older.stores, f.newer.stores} {
 				stores.remove(store)
 			}
@@ -163,11 +163,18 @@ func (f *changeFinder) readLog() {
 	}
 }
 
-func (s *Snapshot) getHead(store int) crdt.Head {
+// storeVersion identifies the cells of a store. It is zero if the store has never released.
+type storeVersion struct {
+	crdt.Head
+	digest uint64
+}
+
+func (s *Snapshot) getVersion(store int) storeVersion {
 	if store >= len(s.Schema.Stores) {
-		return crdt.Head{}
+		return storeVersion{}
 	}
-	return crdt.GetHead(s.Cells.GetSummary(store))
+	summary := s.Cells.GetSummary(store)
+	return storeVersion{crdt.GetHead(summary), summary.GetDigest()}
 }
 
 // findFirstChangedDay returns a day before which the states have the same cells and pairs.

@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
@@ -51,8 +52,8 @@ type fixture struct {
 	schema    *Schema
 	cells     []map[cell.Key]cell.Values
 	summaries []*wire.Summary
-	// group is nil until maintain builds it. Its cohorts are the shard, its classes and storeGroup.
-	group      *Group
+	// checked is nil, or the state from which checkReads next finds the changes.
+	checked    *State
 	storeGroup Bitmap
 }
 
@@ -86,6 +87,7 @@ func (f *fixture) requireSuccess(err error) {
 func (f *fixture) restart() {
 	f.shard = NewDirectory(f.files, slog.New(slog.DiscardHandler), nil).GetShard(0)
 	f.shard.SetDetailDays([]cell.Day{today - 7})
+	f.checked = nil
 }
 
 func (f *fixture) addStores(count int) {
@@ -123,46 +125,17 @@ func (f *fixture) maintain() {
 	}
 	presets := Presets{7: {{First: firstDay, Last: today}, {First: today - 6, Last: today}, {First: today, Last: today}}}
 	f.requireSuccess(f.shard.Prepare(presets))
-	f.buildGroup(presets)
+	f.checked = cmp.Or(f.checked, &State{Snapshot: f.advance()})
 }
 
-func (f *fixture) buildGroup(presets Presets) {
-	group, tasks, err := PlanGroup([]*Snapshot{f.advance()}, []Cohort{
-		{Stores: []Bitmap{f.schema.listAllStores()}, HasSeries: true, HasProducts: true},
-		{Stores: []Bitmap{f.storeGroup}, HasSeries: true},
-		{Stores: f.schema.Classes[:1], HasProducts: true},
-		{Stores: f.schema.Classes[1:], HasSeries: true, HasProducts: true},
-	}, presets)
-	f.requireSuccess(err)
-	for _, task := range tasks {
-		f.requireSuccess(task.Run())
-	}
-	f.group = group
-}
-
-// newView returns nil if there is no valid group.
-func (f *fixture) newView(s *Snapshot) *View {
-	if f.group == nil {
-		return nil
-	}
-	return f.group.NewView([]*Snapshot{s}, []cell.Day{7, 35})
-}
-
-// addSource reads like a scan: from view, which may be nil, and what that lacks from s.
+// addSource adds a read to output, and returns the number of its pages.
 func (f *fixture) addSource(
-	output *Vector, s *Snapshot, view *View, source Source, stores Bitmap, columns *ColumnList, axis Axis,
+	output *Vector, s *Snapshot, source Source, stores Bitmap, columns *ColumnList, axis Axis,
 ) (pageCount int) {
 	r := NewReader(f.Context().Err)
 	defer r.Close()
 	r.Snapshot = s
-	cohorts := view.FindCohorts(maps.All(map[*Snapshot]Bitmap{s: stores}))
-	added := r.AddCohorts(output, source, source.Comparison.Offset, cohorts, columns, axis)
-	before, after := source.Days, source.Days
-	before.Last, after.First = added.First-1, added.Last+1
-	f.requireSuccess(errors.Join(
-		r.AddDays(output, source, before, stores, columns, axis), r.AddDays(output, source, after, stores, columns, axis),
-		r.AddDays(output, source, added, cohorts.FindNewStores(s, stores), columns, axis),
-	))
+	f.requireSuccess(r.Add(output, source, stores, columns, axis))
 	return int(r.queued)
 }
 
@@ -170,10 +143,10 @@ func (f *fixture) addSource(
 func (f *fixture) release(store int, days ...cell.Day) {
 	changes := map[cell.Key]cell.Values{}
 	for _, old := range sortCells(f.cells[store]) {
-		if draw := f.IntN(200); draw < 4 {
+		if draw := f.IntN(200); draw < 4 && !old.View.IsWeekly() {
 			old.Values[cell.RefundCents] += 9
 			changes[old.Key] = old.Values
-		} else if draw == 4 {
+		} else if draw == 4 && !old.View.IsWeekly() {
 			changes[old.Key] = cell.Values{}
 		}
 	}

@@ -71,9 +71,6 @@ func TestOverlaysPassEachMeasureAndStayWithinTheirBudget(t *testing.T) {
 	if dropCount := testutil.ToFloat64(d.dropCount); !hadDueTasks || !wasFull || dropCount == 0 {
 		t.Errorf("hadDueTasks=%t wasFull=%t dropCount=%v, expected each measure", hadDueTasks, wasFull, dropCount)
 	}
-	if f.group.IsOutdated() {
-		t.Error("a dropped overlay has outdated the group")
-	}
 	f.checkReads(100)
 	f.maintain()
 	if d.IsOverlayFull() {

@@ -123,9 +123,6 @@ func TestPreparationEndsAtTheFirstChangeThatIsNoCorrection(t *testing.T) {
 			snapshot := f.advance()
 			f.checkPrepared(snapshot, test.expectedEnd)
 			f.checkReads(100)
-			if f.group.IsOutdated() {
-				t.Error("the group is outdated")
-			}
 			if isPrepared := snapshot.IsPrepared(snapshot.prepared.presets); isPrepared != (test.expectedEnd == endOfDays) {
 				t.Errorf("IsPrepared is %t", isPrepared)
 			}
@@ -157,19 +154,15 @@ func (f *fixture) countPagesRead(lastDay cell.Day, kind Kind, axis Axis) int {
 	var output Vector
 	output.Reset(block.AllMeasures, map[Axis]int{NoAxis: 1, ByDay: days.CountDays(), ByStore: len(f.cells)}[axis])
 	source := Source{kind, comparison, true, days, 1}
-	return f.addSource(&output, s, f.newView(s), source, s.Schema.listAllStores(), list, axis)
+	return f.addSource(&output, s, source, s.Schema.listAllStores(), list, axis)
 }
 
 func TestLongRangeReadsFewPagesOfRunningTotals(t *testing.T) {
 	f := newPreparedFixture(t, 10)
-	for _, axis := range []Axis{NoAxis, ByDay, ByStore} {
+	for _, axis := range []Axis{NoAxis, ByStore} {
 		for kind := Everything; kind <= Unpaired; kind++ {
-			expected := 1
-			if axis == NoAxis {
-				expected = 2 // The totals of a cohort end today.
-			}
-			if pageCount := f.countPagesRead(today-1, kind, axis); pageCount != expected {
-				t.Errorf("axis %d, kind %d: read %d pages, expected %d", axis, kind, pageCount, expected)
+			if pageCount := f.countPagesRead(today-1, kind, axis); pageCount != 1 {
+				t.Errorf("axis %d, kind %d: read %d pages, expected 1", axis, kind, pageCount)
 			}
 		}
 	}
@@ -180,22 +173,39 @@ func TestRangeThatEndsTodayReadsFewPages(t *testing.T) {
 	const tradingHourCount = 6 // Of a day of the fixture's history.
 	for _, storeCount := range []int{10, 70} {
 		f := newPreparedFixture(t, storeCount)
-		for _, axis := range []Axis{NoAxis, ByDay, ByStore} {
-			for kind := Everything; kind <= Unpaired; kind++ {
-				maxPageCount := 2
-				if axis == NoAxis && kind != Everything {
-					maxPageCount = 1 // The totals of a cohort end today.
-				} else if axis == ByStore {
-					if kind != Everything {
-						maxPageCount += tradingHourCount // ByStore has no cohort, so it may read each hour that has cells.
-					}
-					maxPageCount *= countPages(storeCount)
-				}
-				if pageCount := f.countPagesRead(today, kind, axis); pageCount < 1 || pageCount > maxPageCount {
-					t.Errorf("%d stores, axis %d, kind %d: read %d pages, expected 1 to %d",
-						storeCount, axis, kind, pageCount, maxPageCount)
-				}
+		for kind := Everything; kind <= Unpaired; kind++ {
+			maxPageCount := 2
+			if kind != Everything {
+				maxPageCount += tradingHourCount // It may read each hour that has cells.
 			}
+			maxPageCount *= countPages(storeCount)
+			if pageCount := f.countPagesRead(today, kind, ByStore); pageCount < 1 || pageCount > maxPageCount {
+				t.Errorf("%d stores, kind %d: read %d pages, expected 1 to %d", storeCount, kind, pageCount, maxPageCount)
+			}
+		}
+	}
+}
+
+func TestPreparedPairCountsEqualThoseOfTheBitmaps(t *testing.T) {
+	f := newPreparedFixture(t, 70)
+	f.releaseHour(5, 5)
+	s := f.advance()
+	unprepared := *s
+	unprepared.prepared, unprepared.preparedEnd = nil, 0
+	for range 300 {
+		days := cell.DayRange{First: firstDay + cell.Day(f.IntN(2)*f.IntN(35)), Last: today - cell.Day(f.IntN(3))}
+		cohorts := append([]Bitmap{{f.Uint64()}, f.schema.listAllStores(), f.storeGroup}, f.schema.Classes...)
+		stores, axis := cohorts[f.IntN(len(cohorts))], Axis(f.IntN(5))
+		countPairs := func(s *Snapshot) (output Vector) {
+			comparison, err := s.Compare(days, 7)
+			f.requireSuccess(err)
+			output.Reset(1<<pairMeasureCount-1, days.CountDays()*SlotCount)
+			source := Source{Kind: CountedPairs, Comparison: comparison, Days: days, Sign: 1}
+			f.addSource(&output, s, source, stores, s.Schema.Columns.GetCountColumns(), axis)
+			return output
+		}
+		if !reflect.DeepEqual(countPairs(s).Sums, countPairs(&unprepared).Sums) {
+			f.Fatalf("the counts of the stores %x on %v under axis %d differ from unprepared ones", stores, days, axis)
 		}
 	}
 }

@@ -108,13 +108,7 @@ func (r *Reader) getDayLane(dayIndex cell.Day) int {
 // Add adds the sums of source over stores to output, which has columns.Width indexes for each lane of axis. It can fail
 // with storage.ErrDamaged or ErrRebuilding.
 func (r *Reader) Add(output *Vector, source Source, stores Bitmap, columns *ColumnList, axis Axis) error {
-	return r.AddDays(output, source, source.Days, stores, columns, axis)
-}
-
-// AddDays is Add for some of the days of source, which may be none. It keeps their lanes.
-func (r *Reader) AddDays(
-	output *Vector, source Source, days cell.DayRange, stores Bitmap, columns *ColumnList, axis Axis,
-) error {
+	days := source.Days
 	if days.First > days.Last || !source.HasCells() {
 		return nil
 	}

@@ -71,7 +71,7 @@ func (f *fixture) sumNaively(s *Snapshot, source Source, stores Bitmap, axis Axi
 }
 
 // checkRandomRead compares one read, of any shape, with a sum of the plain cells.
-func (f *fixture) checkRandomRead(s *Snapshot, view *View) {
+func (f *fixture) checkRandomRead(s *Snapshot) {
 	first := [...]cell.Day{today, today - 6, firstDay - 3, firstDay + cell.Day(f.IntN(40))}[f.IntN(4)]
 	days := cell.DayRange{First: first, Last: first + [...]cell.Day{0, 6, 20, 50}[f.IntN(4)]}
 	comparison, err := s.Compare(days, [...]cell.Day{7, 7, 1, 30}[f.IntN(4)])
@@ -107,7 +107,7 @@ func (f *fixture) checkRandomRead(s *Snapshot, view *View) {
 	}
 	var output Vector
 	output.Reset(measures, laneCount*list.Width)
-	f.addSource(&output, s, view, source, stores, list, axis)
+	f.addSource(&output, s, source, stores, list, axis)
 	for lane, expected := range f.sumNaively(s, source, stores, axis, laneCount) {
 		for _, column := range listed {
 			index := lane*list.Width + list.GetIndex(column)
@@ -124,13 +124,13 @@ func (f *fixture) checkRandomRead(s *Snapshot, view *View) {
 func (f *fixture) checkReads(count int) {
 	snapshot := f.advance()
 	f.requireSuccess(snapshot.CheckInvariants())
-	view := f.newView(snapshot)
 	for range count {
-		f.checkRandomRead(snapshot, nil)
-		if view != nil {
-			f.checkRandomRead(snapshot, view)
-		}
+		f.checkRandomRead(snapshot)
 	}
+	if f.checked != nil && snapshot.Schema.Columns.keepsNumbers(f.checked.Schema.Columns) {
+		f.checkChanges(*f.checked, State{Snapshot: snapshot})
+	}
+	f.checked = &State{Snapshot: snapshot}
 }
 
 // TestReadsMatchTheCells uses more stores than a word of a Bitmap has, and adds some across the next word's start.

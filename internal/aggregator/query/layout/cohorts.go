@@ -13,7 +13,7 @@ const (
 	// These limit the cohorts: those with series, the store groups among them, and all.
 	maxSeriesCohorts = 24
 	maxGroupCohorts  = 4
-	maxCohorts       = 192
+	MaxCohorts       = 192
 	// maxCohortColumns is the number of columns up to which every cohort has products, and not only the first.
 	maxCohortColumns = 2048
 )
@@ -38,7 +38,7 @@ func (l *Layout) ListCohorts() []Cohort {
 	cohorts, classCount := sortCohorts([]Cohort{all}), 1
 	for _, name := range l.sortAttributes() {
 		values := l.Attributes[name]
-		classCount = min(classCount*len(values.Labels), maxCohorts)
+		classCount = min(classCount*len(values.Labels), MaxCohorts)
 		if classCount <= sums.MaxClasses {
 			getValue := func(code chain.StoreCode) string { return l.Catalog.Stores[code].Attributes[name] }
 			cohorts = append(cohorts, all.splitStores("attribute "+name, getValue)...)
@@ -58,7 +58,7 @@ func (l *Layout) ListCohorts() []Cohort {
 			seriesCount = min(len(cohorts), maxSeriesCohorts)
 		}
 	}
-	cohorts = cohorts[:min(len(cohorts), maxCohorts)]
+	cohorts = cohorts[:min(len(cohorts), MaxCohorts)]
 	for index := range cohorts {
 		cohorts[index].HasSeries = index < seriesCount
 		cohorts[index].HasProducts = index == 0 || l.Columns.GetCount() <= maxCohortColumns

@@ -2,105 +2,118 @@ package scan
 
 import (
 	"slices"
-	"time"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/reader/cohort"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// cohortTaskCost is the estimated CPU time of a task that reads only the sums of cohorts, apart from accumulateCost.
-const cohortTaskCost = 20 * time.Microsecond
+// maxCohortValues bounds the lanes times the columns of a scan of cohorts, and so its time to a few milliseconds. A
+// larger one is left to the owners, which run it in parallel and as bulk work.
+const maxCohortValues = 1 << 18
 
-// findCohorts returns the cohorts that consist of the stores of parts, which are all in one replica group.
-func findCohorts(parts []scanPartition) sums.CohortSet {
-	return parts[0].input.View.FindCohorts(func(yield func(*sums.Snapshot, sums.Bitmap) bool) {
-		for _, part := range parts {
-			if !yield(part.input.Snapshot, part.Stores) {
-				return
-			}
-		}
+// CohortSums implements ReaderSums for the stores that are unions of cohorts.
+type CohortSums cohort.View
+
+// findSums returns the sums of the plan at position in g, or false.
+func (c *CohortSums) findSums(g *Group, position int, input *ReaderInput, isTotal bool) (cohort.Sums, bool) {
+	p, view := g.plans[position], (*cohort.View)(c)
+	if !input.HasCuts(p, view.GetCuts()) {
+		return cohort.Sums{}, false
+	}
+	days := cell.DayRange{First: p.First, Last: p.Last}
+	return view.FindSums(&cohort.Query{
+		Layout: p.layout, Selection: p.Selection, IsTotal: isTotal, Unavailable: input.Unavailable, Days: days,
+		Offsets: p.offsets, Columns: g.columns, Axis: p.chooseTimeAxis(days), IsDivided: len(p.periodStarts) > 1,
+		HasUTCHours: p.dimensions.Has(layout.DimensionUTCHour), ChainTime: p.Spec.ChainTime,
+		RetentionTime: p.Spec.OverdueThrough + sums.RetentionClockMargin,
 	})
 }
 
-// listNewParts returns the stores of parts that are newer than cohorts.
-func listNewParts(cohorts sums.CohortSet, parts []scanPartition) (newParts []scanPartition) {
-	for index := 0; index < len(parts) && !cohorts.IsEmpty(); index++ {
-		part := parts[index]
-		part.Stores = cohorts.FindNewStores(part.input.Snapshot, part.Stores)
-		if part.Stores != nil {
-			newParts = append(newParts, part)
+// CanScanGroup implements ReaderSums.
+func (c *CohortSums) CanScanGroup(g *Group, input *ReaderInput) bool {
+	p := g.plans[0]
+	if len(p.Selection.GroupStores) > layout.MaxCohorts {
+		return false
+	}
+	first, isFound := c.findSums(g, 0, input, false)
+	for position := 1; position < len(g.plans) && isFound; position++ {
+		if g.plans[position].Selection != p.Selection {
+			other, isOtherFound := c.findSums(g, position, input, false)
+			isFound = isOtherFound && slices.EqualFunc(first.Sets, other.Sets, cohort.Set.HasSameStores)
 		}
 	}
-	return newParts
+	days := cell.DayRange{First: p.First, Last: p.Last}
+	stepCount, laneCount := p.countSteps(p.chooseTimeAxis(days), days, nil)
+	return isFound && len(first.Sets)*stepCount*laneCount*g.columns.Width <= maxCohortValues
 }
 
-// splitByView returns the parts of each replica group.
-func splitByView(parts []scanPartition) (result [][]scanPartition) {
-	for len(parts) > 0 {
-		view := parts[0].input.View
-		hasOtherView := func(p scanPartition) bool { return p.input.View != view }
-		if !slices.ContainsFunc(parts, hasOtherView) {
-			return append(result, parts)
-		}
-		result = append(result, slices.DeleteFunc(slices.Clone(parts), hasOtherView))
-		parts = slices.DeleteFunc(slices.Clone(parts), func(p scanPartition) bool { return !hasOtherView(p) })
-	}
-	return result
-}
-
-// listClassTasks returns a task, without its cost, for all parts of a replica group that go to the same records.
-func (g *Group) listClassTasks(inputs []ShardInput, days cell.DayRange) (tasks []Task) {
-	type classKey struct {
-		layout.StoreClass
-		view *sums.View
-	}
-	lastTasks := map[classKey]int{}
-	for index := 0; index < len(inputs) && days.First <= days.Last; index++ {
-		axis, classes := g.plans[0].chooseAxis(inputs[index].Stores, days)
-		for _, class := range classes {
-			next, key := scanPartition{&inputs[index], class}, classKey{class.StoreClass, inputs[index].View}
-			if last, found := lastTasks[key]; found && axis != sums.ByStore && axis == tasks[last].axis &&
-				g.hasSameRecords(&tasks[last].parts[0], &next) {
-				tasks[last].parts = append(tasks[last].parts, next)
-			} else {
-				lastTasks[key], tasks = len(tasks), append(tasks, Task{axis: axis, days: days, parts: []scanPartition{next}})
+// ScanGroup implements ReaderSums.
+func (c *CohortSums) ScanGroup(s *Scanner, input *ReaderInput) error {
+	p, source := s.plans[0], &s.cohorts
+	source.reader = s.shards.reader
+	source.sums, _ = c.findSums(s.Group, 0, input, false)
+	target := Target{Days: cell.DayRange{First: p.First, Last: p.Last}}
+	target.Axis = p.chooseTimeAxis(target.Days)
+	for index, set := range source.sums.Sets {
+		source.set, s.classes = set, s.classes[:0]
+		for position, other := range s.plans {
+			otherSums := source.sums
+			if other.Selection != p.Selection {
+				otherSums, _ = c.findSums(s.Group, position, input, false)
 			}
+			s.classes = append(s.classes, otherSums.Sets[index].Class)
+		}
+		target.Classes = s.classes
+		if err := s.ScanSource(source, target); err != nil {
+			return err
 		}
 	}
-	return tasks
+	return nil
 }
 
-// appendClassTask appends whole if its stores are cohorts, and otherwise tasks of about MinTaskCost with its parts.
-func (g *Group) appendClassTask(tasks []Task, whole Task, maxTaskCost time.Duration) []Task {
-	var cohorts sums.CohortSet
-	if whole.axis != sums.ByStore {
-		cohorts = findCohorts(whole.parts)
+// findTotalSource returns the Source of all selected stores of the scanner's first plan together, or nil.
+func (c *CohortSums) findTotalSource(s *Scanner, input *ReaderInput) Source {
+	total, isFound := c.findSums(s.Group, 0, input, true)
+	if !isFound {
+		return nil
 	}
-	if cohorts.HasAllSums(whole.days, g.counted.offsets, g.columns, whole.axis) {
-		stepCount, laneCount := g.plans[0].countSteps(whole.axis, whole.days, &whole.parts[0])
-		whole.Cost = time.Duration(stepCount) * (cohortTaskCost + time.Duration(laneCount*g.columns.Width)*accumulateCost)
-		weekCount := g.countWeeks(whole.axis, whole.days, &whole.parts[0])
-		for index := 0; index < len(whole.parts) && weekCount > 0; index++ {
-			whole.Cost += time.Duration(weekCount) * g.estimateWeek(whole.axis, &whole.parts[index])
-		}
-		if weekCount > 0 && whole.Cost > maxTaskCost { // Smaller sets of stores would be no cohorts.
-			return appendByDays(tasks, whole, int(whole.Cost/maxTaskCost+1))
-		}
-	} else if !cohorts.IsEmpty() {
-		for index := range whole.parts {
-			whole.Cost += g.estimatePart(whole.axis, whole.days, &whole.parts[index])
-		}
-	}
-	if !cohorts.IsEmpty() && whole.Cost <= maxTaskCost {
-		return append(tasks, whole)
-	}
-	for parts := whole.parts; len(parts) > 0; parts = parts[len(whole.parts):] {
-		whole.parts, whole.Cost = nil, 0
-		for count := 0; count < len(parts) && whole.Cost < min(MinTaskCost, maxTaskCost); count++ {
-			whole.parts, whole.Cost = parts[:count+1], whole.Cost+g.estimatePart(whole.axis, whole.days, &parts[count])
-		}
-		tasks = appendByDays(tasks, whole, int(whole.Cost/maxTaskCost+1))
-	}
-	return tasks
+	s.cohorts = cohortSource{total, total.Sets[0], s.shards.reader}
+	return &s.cohorts
 }
+
+// AddLeftOutStores implements ReaderSums. No cohort has single stores.
+func (c *CohortSums) AddLeftOutStores(*Plan, *ReaderInput, *[2]model.LeftOutStores) bool {
+	return false
+}
+
+// cohortSource is the Source of one set of cohorts.
+type cohortSource struct {
+	sums   cohort.Sums
+	set    cohort.Set
+	reader *sums.Reader
+}
+
+func (r *Read) toCohortRead() cohort.Read {
+	id := sums.SourceID{Offset: r.Offset, Kind: r.Kind, IsEarlier: r.IsEarlier}
+	return cohort.Read{Source: id, Days: r.Days, Sign: r.Sign, Columns: r.Columns, Axis: r.Axis}
+}
+
+// AddSums implements Source.
+func (s *cohortSource) AddSums(output *sums.Vector, read Read) error {
+	s.sums.AddSums(s.reader, output, s.set, read.toCohortRead())
+	return nil
+}
+
+// AddWeeks implements Source.
+func (s *cohortSource) AddWeeks(output *sums.Vector, read Read, lane int) error {
+	weeks := read.toCohortRead()
+	weeks.Source.IsWeekly, weeks.FirstLane = true, lane
+	s.sums.AddSums(s.reader, output, s.set, weeks)
+	return nil
+}
+
+// MayHaveCells implements Source.
+func (s *cohortSource) MayHaveCells(Read) bool { return true }

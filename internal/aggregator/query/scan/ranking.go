@@ -127,12 +127,7 @@ func (s *Scanner) runRankedTask(t *Task) error {
 		return err
 	}
 	s.writers[0].table.subtractRecordsFromTotals()
-	for _, parts := range splitByView(t.parts) {
-		if err := s.scanParts(parts, Target{Axis: sums.NoAxis, Days: t.days, isPruned: true}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.scanParts(t.parts, Target{Axis: sums.NoAxis, Days: t.days, isPruned: true})
 }
 
 // scanCandidates reads all sums of the candidates that have not been read.

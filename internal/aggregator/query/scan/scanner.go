@@ -30,6 +30,8 @@ type Scanner struct {
 	// shards is the source of RunTask, and classes the buffer of its target.
 	shards  shardSource
 	classes []layout.StoreClass
+	// cohorts is the source of CohortSums.
+	cohorts cohortSource
 }
 
 // Target says where the sums of a Source go.

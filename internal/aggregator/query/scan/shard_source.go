@@ -15,8 +15,6 @@ type ShardInput struct {
 	Snapshot    *sums.Snapshot
 	Stores      *layout.ShardSelection
 	Comparisons *ComparisonCache
-	// View is nil, or has the sums of the shard's replica group in Snapshot.
-	View *sums.View
 	// ReleasedThrough holds, by store index, the Unix time up to which each store has released.
 	ReleasedThrough []int64
 }
@@ -51,23 +49,11 @@ func (in *ShardInput) getComparison(days cell.DayRange, offset cell.Day) (*sums.
 	return c, err
 }
 
-// shardSource is the Source of some days of this node's snapshots, in one replica group. It reads from each shard only
-// the days and stores that the group's cohorts lack.
+// shardSource is the Source of some days of this node's snapshots.
 type shardSource struct {
 	reader *sums.Reader
 	days   cell.DayRange
 	parts  []scanPartition
-	// cohorts is empty, or has the stores of parts other than those of newParts.
-	cohorts  sums.CohortSet
-	newParts []scanPartition
-}
-
-func (s *shardSource) selectParts(parts []scanPartition, days cell.DayRange, axis sums.Axis) {
-	*s = shardSource{reader: s.reader, days: days, parts: parts}
-	if axis != sums.ByStore {
-		s.cohorts = findCohorts(parts)
-		s.newParts = listNewParts(s.cohorts, parts)
-	}
 }
 
 func (r *Read) toSource() sums.Source {
@@ -77,26 +63,20 @@ func (r *Read) toSource() sums.Source {
 // AddSums implements Source.
 func (s *shardSource) AddSums(output *sums.Vector, read Read) (err error) {
 	source := read.toSource()
-	addDays := func(parts []scanPartition, days cell.DayRange) {
-		for index := 0; index < len(parts) && days.First <= days.Last && err == nil; index++ {
-			part := &parts[index]
-			if read.isCompared() {
-				source.Comparison, err = part.input.getComparison(s.days, read.Offset)
-			}
-			s.reader.Snapshot = part.input.Snapshot
-			if err == nil {
-				err = s.reader.AddDays(output, source, days, part.Stores, read.Columns, read.Axis)
-			}
+	for index := 0; index < len(s.parts) && err == nil; index++ {
+		part := &s.parts[index]
+		if read.isCompared() {
+			source.Comparison, err = part.input.getComparison(s.days, read.Offset)
+		}
+		s.reader.Snapshot = part.input.Snapshot
+		if err == nil {
+			err = s.reader.Add(output, source, part.Stores, read.Columns, read.Axis)
 		}
 	}
-	added := s.reader.AddCohorts(output, source, read.Offset, s.cohorts, read.Columns, read.Axis)
-	addDays(s.parts, cell.DayRange{First: read.Days.First, Last: added.First - 1})
-	addDays(s.newParts, added)
-	addDays(s.parts, cell.DayRange{First: added.Last + 1, Last: read.Days.Last})
 	return err
 }
 
-// AddWeeks implements Source. No cohort has weekly sums.
+// AddWeeks implements Source.
 func (s *shardSource) AddWeeks(output *sums.Vector, read Read, lane int) (err error) {
 	source, weeks := read.toSource(), read.Days
 	if read.IsEarlier {
@@ -122,7 +102,7 @@ func (s *shardSource) AddWeeks(output *sums.Vector, read Read, lane int) (err er
 // MayHaveCells implements Source.
 func (s *shardSource) MayHaveCells(read Read) bool {
 	source := read.toSource()
-	return !s.cohorts.IsEmpty() || slices.ContainsFunc(s.parts, func(p scanPartition) bool {
+	return slices.ContainsFunc(s.parts, func(p scanPartition) bool {
 		var err error
 		source.Comparison, err = p.input.getComparison(s.days, read.Offset)
 		return err != nil || source.HasCells() // The read reports the error.
@@ -131,9 +111,6 @@ func (s *shardSource) MayHaveCells(read Read) bool {
 
 // prefetchHours starts to read from the disk what a scan by hour will need.
 func (s *shardSource) prefetchHours(offsets []cell.Day, columns *sums.ColumnList, axis sums.Axis) {
-	if s.cohorts.HasAllSums(s.days, offsets, columns, axis) {
-		return
-	}
 	for _, part := range s.parts {
 		s.reader.Snapshot = part.input.Snapshot
 		s.reader.PrefetchHours(s.days, part.Stores, columns, axis)
@@ -151,9 +128,9 @@ func (s *Scanner) RunTask(t *Task) error {
 	return s.scanParts(t.parts, Target{Axis: t.axis, Days: t.days})
 }
 
-// scanParts completes target from parts, which are in one replica group, and adds their sums to it.
+// scanParts completes target from parts, and adds their sums to it.
 func (s *Scanner) scanParts(parts []scanPartition, target Target) error {
-	s.shards.selectParts(parts, target.Days, target.Axis)
+	s.shards.parts, s.shards.days = parts, target.Days
 	if s.plans[0].isHourly {
 		s.shards.prefetchHours(s.counted.offsets, s.columns, target.Axis)
 	}

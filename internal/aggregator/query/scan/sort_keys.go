@@ -15,7 +15,7 @@ const nullKey = math.MaxUint64
 // readKeys sets output from one part of t. It takes each store with sales as certain.
 func (s *Scanner) readKeys(t *Task, position int, output *rankedPart) error {
 	r, storeCount := t.ranking, t.parts[position].input.Stores.StoreCount
-	s.shards.selectParts(t.parts[position:][:1], t.days, sums.ByStore)
+	s.shards.parts, s.shards.days = t.parts[position:][:1], t.days
 	s.source, s.lanes = &s.shards, lanes{axis: sums.ByStore, days: t.days, read: s.lanes.read}
 	*output = rankedPart{
 		stores: t.parts[position].Stores, candidates: output.candidates, scanned: output.scanned[:0],

@@ -61,19 +61,24 @@ func (g *Group) hasSameRecords(a, b *scanPartition) bool {
 
 // chooseAxis returns how to read days of a shard's selected stores, and in which parts.
 func (p *Plan) chooseAxis(stores *layout.ShardSelection, days cell.DayRange) (sums.Axis, []layout.ClassStores) {
-	isSeries := p.dimensions&layout.DailyDimensions != 0 ||
-		len(p.periodStarts) > 1 && days.CountDays() <= maxDailyPeriodDays*len(p.periodStarts)
-	switch count := len(stores.Classes); {
-	case p.isHourly && p.dimensions&layout.DailyDimensions != 0:
-		return sums.ByDayAndSlot, stores.Classes
-	case p.isHourly:
-		return sums.BySlot, stores.Classes
-	case count > maxSeparateClasses && (!isSeries || 4*count > stores.StoreCount):
+	axis, count := p.chooseTimeAxis(days), len(stores.Classes)
+	if count > maxSeparateClasses && (axis == sums.NoAxis || axis == sums.ByDay && 4*count > stores.StoreCount) {
 		return sums.ByStore, []layout.ClassStores{{Stores: stores.All, SingleCount: len(stores.Members)}}
-	case isSeries:
-		return sums.ByDay, stores.Classes
 	}
-	return sums.NoAxis, stores.Classes
+	return axis, stores.Classes
+}
+
+// chooseTimeAxis returns how to read days of the stores of one class.
+func (p *Plan) chooseTimeAxis(days cell.DayRange) sums.Axis {
+	switch isDaily := p.dimensions&layout.DailyDimensions != 0; {
+	case p.isHourly && isDaily:
+		return sums.ByDayAndSlot
+	case p.isHourly:
+		return sums.BySlot
+	case isDaily || len(p.periodStarts) > 1 && days.CountDays() <= maxDailyPeriodDays*len(p.periodStarts):
+		return sums.ByDay
+	}
+	return sums.NoAxis
 }
 
 // countSteps estimates the number of steps of a task, and of the lanes of each.
@@ -183,6 +188,37 @@ func (g *Group) ListTasks(inputs []ShardInput, maxTaskCost time.Duration) (tasks
 		total += tasks[index].Cost
 	}
 	return tasks, total
+}
+
+// listClassTasks returns a task, without its cost, for all parts that go to the same records.
+func (g *Group) listClassTasks(inputs []ShardInput, days cell.DayRange) (tasks []Task) {
+	lastTasks := map[layout.StoreClass]int{}
+	for index := 0; index < len(inputs) && days.First <= days.Last; index++ {
+		axis, classes := g.plans[0].chooseAxis(inputs[index].Stores, days)
+		for _, class := range classes {
+			next := scanPartition{&inputs[index], class}
+			if last, found := lastTasks[class.StoreClass]; found && axis != sums.ByStore && axis == tasks[last].axis &&
+				g.hasSameRecords(&tasks[last].parts[0], &next) {
+				tasks[last].parts = append(tasks[last].parts, next)
+			} else {
+				lastTasks[class.StoreClass] = len(tasks)
+				tasks = append(tasks, Task{axis: axis, days: days, parts: []scanPartition{next}})
+			}
+		}
+	}
+	return tasks
+}
+
+// appendClassTask appends the parts of whole in tasks of about MinTaskCost.
+func (g *Group) appendClassTask(tasks []Task, whole Task, maxTaskCost time.Duration) []Task {
+	for parts := whole.parts; len(parts) > 0; parts = parts[len(whole.parts):] {
+		whole.parts, whole.Cost = nil, 0
+		for count := 0; count < len(parts) && whole.Cost < min(MinTaskCost, maxTaskCost); count++ {
+			whole.parts, whole.Cost = parts[:count+1], whole.Cost+g.estimatePart(whole.axis, whole.days, &parts[count])
+		}
+		tasks = appendByDays(tasks, whole, int(whole.Cost/maxTaskCost+1))
+	}
+	return tasks
 }
 
 // appendByDays appends whole as about taskCount tasks.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -105,56 +106,80 @@ type Set struct {
 // HasSameStores reports whether two sets of one View have the same cohorts.
 func (s Set) HasSameStores(other Set) bool { return slices.Equal(s.cohorts, other.cohorts) }
 
-// division is how a membership divides a selection.
+// division is how a membership divides a selection. Each list is nil unless all of its sets are unions of cohorts.
 type division struct {
 	membership *membership
-	// sets is nil unless each is a union of cohorts. total is nil unless the whole selection is one.
-	sets  []Set
-	total []int
+	// byClass has a set for each layout.StoreClass, byGroup one for each store group, and total a single one.
+	byClass, byGroup, total []Set
+	// calendars has those of the classes.
+	calendars []*layout.Calendar
 }
 
 // getDivision returns the division of selection, which is of l.
 func (m *membership) getDivision(l *layout.Layout, selection *layout.Selection) *division {
 	d, _ := selection.Cohorts.Load().(*division)
-	if d == nil || d.membership != m {
-		d = m.divideSelection(l, selection)
-		selection.Cohorts.Store(d)
+	if d != nil && d.membership == m {
+		return d
 	}
+	d = &division{membership: m}
+	d.total = m.divideSelection(l, selection, func(class layout.StoreClass) layout.StoreClass {
+		if !slices.Contains(d.calendars, class.Calendar) {
+			d.calendars = append(d.calendars, class.Calendar)
+		}
+		return layout.StoreClass{}
+	})
+	if d.total != nil {
+		d.byClass = m.divideSelection(l, selection, func(class layout.StoreClass) layout.StoreClass { return class })
+		d.byGroup = m.divideSelection(l, selection, func(class layout.StoreClass) layout.StoreClass {
+			return layout.StoreClass{Group: class.Group, Calendar: d.calendars[0]}
+		})
+	}
+	selection.Cohorts.Store(d)
 	return d
 }
 
-func (m *membership) divideSelection(l *layout.Layout, selection *layout.Selection) *division {
-	d := &division{membership: m}
-	totalCounts := make([]int, len(m.classSizes))
-	var setCounts [][]int
-	isDivisible := true
-	for _, shard := range selection.Shards {
-		for _, class := range shard.Classes {
-			position := slices.IndexFunc(d.sets, func(set Set) bool { return set.Class == class.StoreClass })
-			if isDivisible = isDivisible && (position >= 0 || len(d.sets) < len(m.cohorts)); !isDivisible {
-				d.sets, setCounts = nil, nil
-			} else if position < 0 {
-				position = len(d.sets)
-				d.sets, setCounts = append(d.sets, Set{Class: class.StoreClass}), append(setCounts, make([]int, len(totalCounts)))
+// hasSameLabels reports whether all of the division's calendars label the hours of days alike.
+func (d *division) hasSameLabels(days cell.DayRange, hasUTCHours bool) bool {
+	for day := days.First; day <= days.Last && len(d.calendars) > 1; day++ {
+		first := d.calendars[0].GetHours(day)
+		for _, calendar := range d.calendars[1:] {
+			if hours := calendar.GetHours(day); hours.LocalStart != first.LocalStart ||
+				hasUTCHours && hours.UTCStart != first.UTCStart {
+				return false
 			}
-			for index := range class.Stores.IterateStores {
+		}
+	}
+	return true
+}
+
+// divideSelection returns a set for each result of mapClass, or nil.
+func (m *membership) divideSelection(
+	l *layout.Layout, selection *layout.Selection, mapClass func(layout.StoreClass) layout.StoreClass,
+) (sets []Set) {
+	var storeCounts [][]int // By set and by class of m.
+	for _, shard := range selection.Shards {
+		for _, selected := range shard.Classes {
+			class := mapClass(selected.StoreClass)
+			position := slices.IndexFunc(sets, func(set Set) bool { return set.Class == class })
+			if position < 0 && len(sets) > len(m.cohorts) {
+				return nil
+			} else if position < 0 {
+				position = len(sets)
+				sets, storeCounts = append(sets, Set{Class: class}), append(storeCounts, make([]int, len(m.classSizes)))
+			}
+			for index := range selected.Stores.IterateStores {
 				if code := l.Shards[shard.Code].Stores[index]; int(code) < len(m.storeClasses) {
-					totalCounts[m.storeClasses[code]]++
-					if isDivisible {
-						setCounts[position][m.storeClasses[code]]++
-					}
+					storeCounts[position][m.storeClasses[code]]++
 				}
 			}
 		}
 	}
-	d.total = m.coverClasses(totalCounts)
-	for position, counts := range setCounts {
-		if d.sets[position].cohorts = m.coverClasses(counts); d.sets[position].cohorts == nil {
-			d.sets = nil
-			break
+	for position, counts := range storeCounts {
+		if sets[position].cohorts = m.coverClasses(counts); sets[position].cohorts == nil {
+			return nil
 		}
 	}
-	return d
+	return sets
 }
 
 // coverClasses returns disjoint cohorts whose union has counts stores of each class, or nil.

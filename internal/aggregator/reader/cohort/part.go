@@ -153,6 +153,7 @@ func (p *Part) endLoad(isServing bool) {
 	p.isRecording, p.recorded = false, nil
 	if v := p.views[incomingSlot].Swap(nil); isServing {
 		p.views[servingSlot].Store(v)
+		p.isLoading.Store(false)
 	}
 }
 
@@ -163,6 +164,17 @@ func (p *Part) editView(slot int, edit func(*View)) {
 	next := *p.views[slot].Load()
 	edit(&next)
 	p.views[slot].Store(&next)
+}
+
+// Refresh does at once all that Maintain would do soon, and must not run beside it.
+func (p *Part) Refresh(ctx context.Context, owners reader.Owners) error {
+	c, l := getCatalog(owners.GetLayout()), loader{Part: p}
+	_, today := p.options.GetTime()
+	if _, isCurrent := l.checkView(p.views[servingSlot].Load(), c, today); !isCurrent {
+		return p.loadGeneration(ctx, owners, c, today, budget.Interactive)
+	}
+	p.views[servingSlot].Load().applyAllMoves()
+	return p.loadLayers(ctx, owners, servingSlot)
 }
 
 // Maintain implements reader.Part.
@@ -267,7 +279,7 @@ func (l *loader) loadIfDue(ctx context.Context) {
 	start := time.Now()
 	err := l.loadGeneration(ctx, l.owners, c, today, class)
 	l.endTime, l.unreachableTime, l.delay = time.Now(), time.Time{}, min(max(2*l.delay, maintenanceInterval), maxLoadDelay)
-	if err == nil || l.delay > unreachableTimeout {
+	if l.delay > unreachableTimeout {
 		l.isLoading.Store(false)
 	}
 	if err == nil {

@@ -24,15 +24,18 @@ type Query struct {
 	Axis    sums.Axis
 	// IsDivided means that reads take parts of Days.
 	IsDivided bool
+	// HasUTCHours means that the hours are labelled in UTC.
+	HasUTCHours bool
 	// ChainTime and RetentionTime are the arguments of sums.Snapshot.CopyAtTime and CopyWithRetention. The first may be 0.
 	ChainTime, RetentionTime int64
 }
 
 // Sums is a View for one Query.
 type Sums struct {
-	view     *View
-	layer    *layer // Nil if the chain's time changes nothing.
-	division *division
+	// Sets divides the selected stores. The caller must not modify it.
+	Sets  []Set
+	view  *View
+	layer *layer // Nil if the chain's time changes nothing.
 }
 
 // FindSums returns false unless the view has exactly the sums that the shards would give for q.
@@ -40,12 +43,20 @@ func (v *View) FindSums(q *Query) (_ Sums, isFound bool) {
 	if !v.hasDays(q, 0) || slices.ContainsFunc(q.Offsets, func(offset cell.Day) bool { return !v.hasDays(q, offset) }) {
 		return Sums{}, false
 	}
-	c, s := getCatalog(q.Layout), Sums{view: v, division: v.members.getDivision(q.Layout, q.Selection)}
-	if q.IsTotal && s.division.total == nil || !q.IsTotal && s.division.sets == nil {
+	c, s := getCatalog(q.Layout), Sums{view: v}
+	switch d := v.members.getDivision(q.Layout, q.Selection); {
+	case q.IsTotal:
+		s.Sets = d.total
+	case d.hasSameLabels(q.Days, q.HasUTCHours):
+		s.Sets = d.byGroup
+	default:
+		s.Sets = d.byClass
+	}
+	if s.Sets == nil {
 		return Sums{}, false
 	}
 	fit := v.digests.getFit(c)
-	if !fit.hasColumns || !fit.hasDepartments && q.Columns.HasDepartments() || !v.hasCohorts(q, s.division) ||
+	if !fit.hasColumns || !fit.hasDepartments && q.Columns.HasDepartments() || !v.hasCohorts(q, s.Sets) ||
 		!v.hasShards(q, fit) || !v.excludesUnavailable(q) {
 		return Sums{}, false
 	}
@@ -84,20 +95,14 @@ func (v *View) hasSegments(q *Query) bool {
 	})
 }
 
-func (v *View) hasCohorts(q *Query, d *division) bool {
+func (v *View) hasCohorts(q *Query, sets []Set) bool {
 	hasSeries, hasProducts, isValid := true, true, true
-	addCohorts := func(cohorts []int) {
-		for _, index := range cohorts {
+	for _, set := range sets {
+		for _, index := range set.cohorts {
 			cohort := &v.members.cohorts[index]
 			hasSeries, hasProducts = hasSeries && cohort.HasSeries, hasProducts && cohort.HasProducts
 			isValid = isValid && !v.dividedCohorts.Contains(index)
 		}
-	}
-	if q.IsTotal {
-		addCohorts(d.total)
-	}
-	for index := 0; index < len(d.sets) && !q.IsTotal; index++ {
-		addCohorts(d.sets[index].cohorts)
 	}
 	return isValid && (hasProducts || q.Columns.IsBefore(v.columns.FirstProduct)) &&
 		(hasSeries || q.Axis == sums.NoAxis && v.hasSegments(q))
@@ -146,12 +151,6 @@ func (v *View) excludesUnavailable(q *Query) bool {
 	}
 	return true
 }
-
-// ListSets returns the sets of a Query without IsTotal. The caller must not modify them.
-func (s *Sums) ListSets() []Set { return s.division.sets }
-
-// GetTotalSet returns the set of a Query with IsTotal.
-func (s *Sums) GetTotalSet() Set { return Set{cohorts: s.division.total} }
 
 // Read names some sums of a Query, and where they go.
 type Read struct {
