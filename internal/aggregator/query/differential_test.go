@@ -68,12 +68,10 @@ func listRandomAnswers(t *testing.T, seed uint64) (answers []string) {
 	g := newGeneratorWithStores(t, seed, [...]int{150, 24, 70}[seed%3], adjustForDoubts, 1, 3, 6)
 	g.last = min(g.last, g.first+40)
 	g.isHealthy = seed%4 != 0
+	g.cuts.keepsUnavailableStates = true // They count toward the chain's time.
 	g.publishHistory()
 	for round := range 6 {
 		g.publishDoubts()
-		for node := range g.nodes { // The chain's time depends on the last statuses that a node has of the other shards.
-			g.execute(node, &model.Query{From: g.last.String(), To: g.last.String(), AllowPartial: true})
-		}
 		for range 12 {
 			queries := g.drawBatch()
 			answer := g.describeBatch(0, queries)
@@ -189,6 +187,11 @@ func (g *generator) describeBatch(nodeIndex int, queries []model.Query) string {
 	if err != nil {
 		return formatJSON(queries) + "\t" + err.Error()
 	}
+	return formatBatch(queries, batch)
+}
+
+// formatBatch releases batch.
+func formatBatch(queries []model.Query, batch *Batch) string {
 	defer batch.Release()
 	text := formatJSON(queries) + "\t"
 	text += formatJSON(batch.Stores, batch.Versions, batch.StoreLists, batch.ListWithheldDays())
