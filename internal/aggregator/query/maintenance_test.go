@@ -23,6 +23,7 @@ func TestSumsAreBuiltWheneverTheNodeBeginsToServe(t *testing.T) {
 	fixture := newGenerator(t, 2).nodes[0]
 	fixture.cluster.publish(0, buildSummary(t, "2027-02-01T00:00:00Z"), nil)
 	fixture.cluster.sealCuts()
+	fixture.hasBuiltSums.Store(true) // The shared reader loads its Parts from this node.
 	for callCount := range int32(12) {
 		node, log := &startingNode{Node: fixture.node}, &strings.Builder{}
 		node.remainingCallCount.Store(callCount)
