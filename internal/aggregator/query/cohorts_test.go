@@ -101,7 +101,7 @@ func (g *generator) drawPresetPage() []model.Query {
 		groupings = append(groupings, []string{"hour"}, []string{"hour_of_day", "department"}, []string{"day", "hour_of_day"})
 	}
 	if days.CountDays() < 100 {
-		groupings = append(groupings, []string{"day", "category"}, []string{"week", "category"}, []string{"month", "category"})
+		groupings = append(groupings, [][]string{{"day", "category"}, {"week", "category"}, {"month", "category"}}...)
 	}
 	switch g.IntN(5) {
 	case 0:

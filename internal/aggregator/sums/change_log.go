@@ -41,7 +41,7 @@ func (e *overlayEditor) compressRow(r row) RowChange {
 			e.loggedRow.AppendColumn(Column(column), &r[column])
 		}
 	}
-	return e.loggedRow.TakeCopy()
+	return e.loggedRow.takeCopy()
 }
 
 // logRow logs a finished row, unless it is zero, and recycles it.
@@ -70,7 +70,7 @@ func (e *overlayEditor) logCorrection(day cell.Day, c correction) {
 		values := block.Values{cell.RefundCents: int64(c.refundCents), cell.RefundUnits: int64(c.refundUnits)}
 		e.loggedRow.AppendColumn(column, &values)
 	}
-	e.log.changes = append(e.log.changes, cellChange{int(c.store), slot, day, e.loggedRow.TakeCopy()})
+	e.log.changes = append(e.log.changes, cellChange{int(c.store), slot, day, e.loggedRow.takeCopy()})
 }
 
 // logWeek logs the store-day of change if that has weekly cells. The overlay has no sums of those.

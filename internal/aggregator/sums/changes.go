@@ -58,11 +58,24 @@ type Changes struct {
 	Stores Bitmap
 	// AffectsChainTime means that the difference that CopyAtTime makes, on the recent days, may have changed.
 	AffectsChainTime bool
+
+	// entries has the rows that were read. vector has SlotCount lanes of all columns, and is zero between reads.
+	entries RowChange
+	vector  Vector
+}
+
+var changesPool = sync.Pool{New: func() any { return new(Changes) }}
+
+// Release recycles the memory of c, which must not be used afterward. Calling it is optional.
+func (c *Changes) Release() {
+	clear(c.Rows)
+	*c = Changes{Rows: c.Rows[:0], entries: c.entries[:0], vector: c.vector}
+	changesPool.Put(c)
 }
 
 // changeFinder computes one result of FindChanges.
 type changeFinder struct {
-	Changes
+	*Changes
 	scope   *Scope
 	classes []int32
 	older   pairedState
@@ -80,7 +93,6 @@ type changeFinder struct {
 	// err is the first failure.
 	err    error
 	reader *Reader
-	*changeBuffers
 }
 
 // pairedState is a State with its pairs of one offset.
@@ -91,14 +103,6 @@ type pairedState struct {
 	comparison          *Comparison
 }
 
-type changeBuffers struct {
-	// vector has SlotCount lanes of all columns. It is zero between reads.
-	vector Vector
-	row    RowChange
-}
-
-var changeBuffersPool = sync.Pool{New: func() any { return new(changeBuffers) }}
-
 // FindChanges returns the sums of newer minus those of older, in scope. classes has the class of each store of newer.
 // The result is valid only if the schema of newer differs in nothing but added stores and products.
 func FindChanges(older, newer State, scope *Scope, classes []int32) (*Changes, error) {
@@ -108,7 +112,7 @@ func FindChanges(older, newer State, scope *Scope, classes []int32) (*Changes, e
 	f := &changeFinder{
 		scope: scope, classes: classes, older: pairedState{State: older, stores: older.ListStores()},
 		newer: pairedState{State: newer, stores: newer.ListStores()}, reader: NewReader(func() error { return nil }),
-		changeBuffers: changeBuffersPool.Get().(*changeBuffers),
+		Changes: changesPool.Get().(*Changes),
 	}
 	defer f.reader.Close()
 	if length := SlotCount * newer.Schema.Columns.listAll().Width; len(f.vector.Sums[0]) != length {
@@ -126,8 +130,7 @@ func FindChanges(older, newer State, scope *Scope, classes []int32) (*Changes, e
 	if f.err != nil { // The vector may not be zero.
 		return nil, f.err
 	}
-	changeBuffersPool.Put(f.changeBuffers)
-	return new(f.Changes), nil
+	return f.Changes, nil
 }
 
 // readLog sets log, and divides the stores. Without a complete log, only those with the same version are kept.
@@ -151,7 +154,7 @@ func (f *changeFinder) readLog() {
 		break
 	}
 	for store := range f.newer.Schema.Stores {
-		if f.older.getVersion(store) == (storeVersion{}) && f.newer.getVersion(store) == (storeVersion{}) { // It has no cells.
+		if f.newer.getVersion(store) == (storeVersion{}) && f.older.getVersion(store) == (storeVersion{}) {
 			for _, stores := range [...]Bitmap{f.kept, f.older.stores, f.newer.stores} {
 				stores.remove(store)
 			}
@@ -388,17 +391,17 @@ func (f *changeFinder) appendCounts(change Change, stores Bitmap, sides ...*pair
 
 // appendLane moves the lane of slot from f.vector to change, and appends that. block.BreakdownSlot has lane 0.
 func (f *changeFinder) appendLane(change Change, slot, width int) {
-	first, sums := slot%block.BreakdownSlot*width, &f.vector.Sums
+	first, sums, start := slot%block.BreakdownSlot*width, &f.vector.Sums, len(f.entries)
 	s0, s1, s2, s3 := sums[0][first:][:width], sums[1][first:][:width], sums[2][first:][:width], sums[3][first:][:width]
 	s4, s5, s6, s7 := sums[4][first:][:width], sums[5][first:][:width], sums[6][first:][:width], sums[7][first:][:width]
 	for c := range s0 {
 		if s0[c]|s1[c]|s2[c]|s3[c]|s4[c]|s5[c]|s6[c]|s7[c] != 0 {
-			f.row.AppendColumn(Column(c), &block.Values{s0[c], s1[c], s2[c], s3[c], s4[c], s5[c], s6[c], s7[c]})
+			f.entries.AppendColumn(Column(c), &block.Values{s0[c], s1[c], s2[c], s3[c], s4[c], s5[c], s6[c], s7[c]})
 			s0[c], s1[c], s2[c], s3[c], s4[c], s5[c], s6[c], s7[c] = 0, 0, 0, 0, 0, 0, 0, 0
 		}
 	}
-	if len(f.row) > 0 {
-		change.Slot, change.Row = slot, f.row.TakeCopy()
+	if len(f.entries) > start {
+		change.Slot, change.Row = slot, f.entries[start:]
 		f.appendChange(change)
 	}
 }

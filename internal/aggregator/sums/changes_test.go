@@ -31,10 +31,12 @@ func (f *fixture) subtractDay(output *Vector, s State, key *Change, columns *Col
 	}
 	comparison, err := s.Compare(o.Days, o.Offset)
 	f.requireSuccess(err)
-	source := Source{key.Source.Kind, comparison, key.Source.IsEarlier, cell.DayRange{First: key.Day, Last: key.Day}, -sign}
+	week := cell.GetWeek(key.Day)
+	source := Source{key.Source.Kind, comparison, key.Source.IsEarlier, cell.DayRange{First: key.Day, Last: key.Day}, 0}
+	source.Sign = -sign
 	if !key.Source.IsWeekly {
 		f.addSource(output, s.Snapshot, source, stores, columns, axis)
-	} else if source.Days = cell.GetWeek(key.Day); testScope.GetWeekStart(key.Day) == key.Day && o.Days.Contains(key.Day+6) {
+	} else if source.Days = week; testScope.GetWeekStart(key.Day) == key.Day && o.Days.Contains(week.Last) {
 		r := NewReader(f.Context().Err)
 		defer r.Close()
 		r.Snapshot = s.Snapshot

@@ -7,8 +7,9 @@
 //
 // A base is an immutable mapped file (base.go, build.go). Live rows and corrections hold what was published after it
 // was built (overlay.go); Shard.Advance maintains them, and Shard.ListTasks replaces them with a new base once they are
-// large. A Reader leaves no state for a range or a list of stores. FindChanges (changes.go) gives the difference between
-// two snapshots, and Packed (packed.go) holds sums of any stores; package cohort is built from both. A read goes through:
+// large. A Reader leaves no state for a range or a list of stores. FindChanges (changes.go) gives the difference
+// between two snapshots, and Packed (packed.go) holds sums of any stores; package cohort is built from both. A read
+// goes through:
 //
 //	running_totals.go              the days for which a usual comparison has prepared sums (prepared.go)
 //	corrections.go                 the refunds that those lack

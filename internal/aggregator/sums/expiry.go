@@ -44,8 +44,8 @@ func (s *Snapshot) findExpiredStores(day cell.Day, stores Bitmap) (expired Bitma
 	return expired, nil
 }
 
-// RetentionClockMargin is added to the time up to which stores have released, to give the argument of CopyWithRetention.
-// That time trails a node's clock by up to 75 minutes. The rest allows for the other replicas' clocks.
+// RetentionClockMargin is added to the time up to which stores have released, for CopyWithRetention. That time trails
+// a node's clock by up to 75 minutes. The rest allows for the other replicas' clocks.
 const RetentionClockMargin = 2 * cell.SecondsPerHour
 
 // FindFirstHourlyDay returns the first day whose hours no replica has expired at the Unix time now, as in the merge

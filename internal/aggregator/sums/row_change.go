@@ -49,8 +49,8 @@ func (r *RowChange) AppendColumn(column Column, values *block.Values) {
 	}
 }
 
-// TakeCopy returns a copy without spare capacity, and empties r.
-func (r *RowChange) TakeCopy() RowChange {
+// takeCopy returns a copy without spare capacity, and empties r.
+func (r *RowChange) takeCopy() RowChange {
 	result := slices.Clone(*r)
 	*r = (*r)[:0]
 	return result
@@ -65,7 +65,7 @@ func (r RowChange) AddTo(output *Vector, firstIndex int, columns *ColumnList, si
 	}
 }
 
-// RowSum adds up RowChanges in a dense vector, so that each changed column is written once, however many changes it has.
+// RowSum adds up RowChanges in a dense vector, so that each changed column is written once.
 type RowSum struct {
 	// Values is indexed by column. It is zero between two rows: the caller of ListColumns clears what that returns.
 	Values  []block.Values

@@ -29,7 +29,7 @@ type Cohort struct {
 }
 
 // ListCohorts returns the sets of stores that filters and dimensions often select: all of them, each value of the
-// attributes of the classes, the largest store groups, each region, and each region's part of the others. None is empty.
+// attributes of the classes, the largest store groups, each region, and each region's part of the others.
 func (l *Layout) ListCohorts() []Cohort {
 	var all Cohort
 	for code := range l.StoreLayouts {

@@ -275,7 +275,8 @@ func (b *builder) buildSums(s *shape, source *sourceShape, cohort int, inputs []
 		appendLanes(days, sums.ByDay, days.CountDays())
 	}
 	for index := 0; index < len(source.hourlyDays) && members.HasSeries; index++ {
-		appendLanes(cell.DayRange{First: source.hourlyDays[index], Last: source.hourlyDays[index]}, sums.BySlot, sums.SlotCount)
+		day := source.hourlyDays[index]
+		appendLanes(cell.DayRange{First: day, Last: day}, sums.BySlot, sums.SlotCount)
 	}
 	if isZero {
 		return nil, r.err

@@ -48,7 +48,8 @@ func getCatalog(l *layout.Layout) *catalog {
 func (c *catalog) buildMembership() *membership {
 	var distinct []layout.Cohort
 	for _, cohort := range c.listCohorts() {
-		if !slices.ContainsFunc(distinct, func(other layout.Cohort) bool { return slices.Equal(other.Stores, cohort.Stores) }) {
+		isSame := func(other layout.Cohort) bool { return slices.Equal(other.Stores, cohort.Stores) }
+		if !slices.ContainsFunc(distinct, isSame) {
 			distinct = append(distinct, cohort)
 		}
 	}

@@ -23,6 +23,7 @@ type move struct {
 type changedSums struct {
 	// cohorts is nil until the first change. Each table has sums.PackedLanes rows.
 	cohorts [][grainCount][]laneTable
+	arena   valueArena
 }
 
 // followedSums holds the changes of one source since the load, through the last applied move. A read first applies the
@@ -46,9 +47,10 @@ func (f *followedSums) applyMoves(source *sourceShape, cohorts []layout.Cohort, 
 		f.applied = f.applied.next
 		m.addMove(source, cohorts, f.applied)
 	}
-	byteCount = m.flushRows(&f.changedSums, source, cohorts, last.columnCount)
+	oldByteCount := f.arena.byteCount
+	m.flushRows(&f.changedSums, source, cohorts, last.columnCount)
 	rowMergerPool.Put(m)
-	return byteCount
+	return f.arena.byteCount - oldByteCount
 }
 
 // rowMerger sums the changes of each row in a dense vector, so a laneTable gets one update for each changed column.
@@ -88,10 +90,8 @@ func (m *rowMerger) addMove(source *sourceShape, cohorts []layout.Cohort, added 
 	}
 }
 
-// flushRows adds all changes to output, and empties m. It returns the bytes that it has allocated.
-func (m *rowMerger) flushRows(
-	output *changedSums, source *sourceShape, cohorts []layout.Cohort, columnCount int,
-) (byteCount int) {
+// flushRows adds all changes to output, and empties m.
+func (m *rowMerger) flushRows(output *changedSums, source *sourceShape, cohorts []layout.Cohort, columnCount int) {
 	if output.cohorts == nil && len(m.targets) > 0 {
 		output.cohorts = make([][grainCount][]laneTable, len(cohorts))
 	}
@@ -109,14 +109,10 @@ func (m *rowMerger) flushRows(
 		}
 		tables := &output.cohorts[cohort][g]
 		for len(*tables) <= row/sums.PackedLanes {
-			*tables = append(*tables, laneTable{})
+			*tables = append(*tables, nil)
 		}
-		table := &(*tables)[row/sums.PackedLanes]
-		byteCount -= table.countBytes()
-		table.takeRow(row%sums.PackedLanes, &m.sum)
-		byteCount += table.countBytes()
+		output.arena.takeRow(&(*tables)[row/sums.PackedLanes], row%sums.PackedLanes, &m.sum)
 	}
 	clear(m.rows)
 	m.rows, m.targets = m.rows[:0], m.targets[:0]
-	return byteCount
 }

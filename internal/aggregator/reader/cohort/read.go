@@ -126,7 +126,7 @@ func (v *View) hasShards(q *Query, fit *catalogFit) bool {
 		}
 		for index := 0; index < len(q.Offsets) && s.firstHourlyDay != firstHourlyDay; index++ {
 			o := sums.OffsetDays{Offset: q.Offsets[index], Days: q.Days}
-			between := cell.DayRange{First: min(s.firstHourlyDay, firstHourlyDay), Last: max(s.firstHourlyDay, firstHourlyDay) - 1}
+			between := listDaysBetween(s.firstHourlyDay, firstHourlyDay)
 			if s.mayPairByHour(o, between, retentionDays) || listRecentDays(&v.scope).mayPairByHour(o, between, retentionDays) {
 				return false
 			}
@@ -286,9 +286,9 @@ func (r *cohortRead) addChanged(changed *changedSums, cohorts []int, ranges []ro
 		for _, rows := range ranges {
 			tables := changed.cohorts[cohorts[index]][rows.grain]
 			for table := rows.first / sums.PackedLanes; table < min(countTables(rows.end), len(tables)); table++ {
-				if tables[table].columns != nil {
+				if tables[table] != nil {
 					selected, first, stride := r.locateTable(rows, table)
-					tables[table].addLanes(r.output, r.Columns, selected, first, stride, r.Sign)
+					changed.arena.addLanes(r, tables[table], selected, first, stride)
 				}
 			}
 		}

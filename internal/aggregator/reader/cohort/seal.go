@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/storesum/storesum/internal/aggregator/reader"
 	"github.com/storesum/storesum/internal/aggregator/sums"
@@ -85,8 +86,8 @@ func (p *Part) AppendChanges(output []byte, base, next *reader.OwnedCut) ([]byte
 	return appendSection(output, older, newer, scope)
 }
 
-// getFrameScope returns a scope that includes those of the generations of yesterday, today and tomorrow. A node that has
-// just started may not know the chain's time, so the days around releasedDay count too if that is ahead.
+// getFrameScope returns a scope that includes those of the generations of yesterday, today and tomorrow. A node that
+// has just started may not know the chain's time, so the days around releasedDay count too if that is ahead.
 func (c *catalog) getFrameScope(today, releasedDay cell.Day) *sums.Scope {
 	releasedDay = max(releasedDay, today+1)
 	return c.frameScopes.GetValue(appendDays(nil, today, releasedDay), func() (*sums.Scope, int) {
@@ -98,6 +99,8 @@ func (c *catalog) getFrameScope(today, releasedDay cell.Day) *sums.Scope {
 		return &scope, 1 << 10
 	})
 }
+
+var sectionBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // appendSection appends the section that leads from base to next. next may be the earlier publication.
 func appendSection(output []byte, base, next *shardState, scope *sums.Scope) ([]byte, error) {
@@ -118,6 +121,7 @@ func appendSection(output []byte, base, next *shardState, scope *sums.Scope) ([]
 	if err != nil {
 		return nil, fmt.Errorf("find the changes of shard %d: %w", newer.shard, err)
 	}
+	defer changes.Release()
 	s := section{
 		stamp: next.stamp, scope: *scope, columnCount: newer.Schema.Columns.GetCount(),
 		affectsChainTime: changes.AffectsChainTime || hasOtherRecentRetention(older, newer, scope),
@@ -129,15 +133,23 @@ func appendSection(output []byte, base, next *shardState, scope *sums.Scope) ([]
 	for index := range changes.Stores.IterateStores {
 		s.classes[classes[index]] = append(s.classes[classes[index]], codes[index])
 	}
-	return appendRows(s.appendHeader(output), changes.Rows, s.columnCount, sign), nil
+	buffer := sectionBufferPool.Get().(*[]byte) // The output then grows once.
+	defer sectionBufferPool.Put(buffer)
+	*buffer = appendRows(s.appendHeader((*buffer)[:0]), changes.Rows, s.columnCount, sign)
+	return append(output, *buffer...), nil
 }
 
 // hasOtherRecentRetention reports whether the states may differ on whether a recent day is compared by hour.
 func hasOtherRecentRetention(a, b *shardState, scope *sums.Scope) bool {
-	between := cell.DayRange{First: min(a.firstHourlyDay, b.firstHourlyDay), Last: max(a.firstHourlyDay, b.firstHourlyDay) - 1}
+	between := listDaysBetween(a.firstHourlyDay, b.firstHourlyDay)
 	return slices.ContainsFunc(scope.Offsets, func(o sums.OffsetDays) bool {
 		return listRecentDays(scope).mayPairByHour(o, between, a.Schema.HourlyRetentionDays)
 	})
+}
+
+// listDaysBetween returns the days from the earlier of a and b on, without the later.
+func listDaysBetween(a, b cell.Day) cell.DayRange {
+	return cell.DayRange{First: min(a, b), Last: max(a, b) - 1}
 }
 
 // listRecentDays returns a stamp with the days that the chain's time can make unfinished.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxHourlyDays is the number of days, up to today, whose presets have sums by hour. The dashboard shows those by hour.
+	// maxHourlyDays is the number of days, up to today, whose presets have sums by hour.
 	maxHourlyDays = 2 * cell.DaysPerWeek
 	// maxZoneLag bounds the number of days by which a store's current day precedes the chain's.
 	maxZoneLag = 2
@@ -43,7 +43,8 @@ func listPresets(catalog *chain.Catalog, days ...cell.Day) (sums.Presets, sums.S
 		if first, found := firstHourlyDays[offset]; found {
 			o.FirstHourlyDay = first
 		}
-		all.Days.First, all.FirstHourlyDay = min(all.Days.First, o.Days.First-offset), min(all.FirstHourlyDay, o.FirstHourlyDay)
+		all.Days.First = min(all.Days.First, o.Days.First-offset)
+		all.FirstHourlyDay = min(all.FirstHourlyDay, o.FirstHourlyDay)
 		scope.Offsets = append(scope.Offsets, o)
 	}
 	if len(presets) > 0 {
@@ -194,7 +195,7 @@ const (
 	grainCount
 )
 
-// findRow returns the row of c, or -1 if g has none. A row is a segment, a day, or a slot in the table of an hourly day.
+// findRow returns the row of c, or -1 if g has none. A row is a segment, a day, or a slot of an hourly day.
 func (s *sourceShape) findRow(c *change, g grain) int {
 	switch {
 	case !s.days.Contains(c.day):
