@@ -57,6 +57,14 @@ func FindFirstHourlyDay(retentionDays cell.Day, now int64) cell.Day {
 	return max(0, convertToDay(now)-1-retentionDays)
 }
 
+// CopyAtTimes applies the times of a querypb.Spec, which may be 0.
+func (s *Snapshot) CopyAtTimes(chainTime, overdueThrough int64) *Snapshot {
+	if chainTime != 0 {
+		s = s.CopyAtTime(chainTime)
+	}
+	return s.CopyWithRetention(overdueThrough + RetentionClockMargin)
+}
+
 // CopyWithRetention returns the snapshot in which no comparison uses hours that some replica may have expired at the
 // Unix time now. Each replica expires them at its own checkpoint, so what this one still has must not decide.
 func (s *Snapshot) CopyWithRetention(now int64) *Snapshot {

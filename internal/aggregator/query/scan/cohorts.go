@@ -74,14 +74,17 @@ func (c *CohortSums) ScanGroup(s *Scanner, input *ReaderInput) error {
 	return nil
 }
 
-// findTotalSource returns the Source of all selected stores of the scanner's first plan together, or nil.
-func (c *CohortSums) findTotalSource(s *Scanner, input *ReaderInput) Source {
-	total, isFound := c.findSums(s.Group, 0, input, true)
-	if !isFound {
-		return nil
+// findTotalSource returns the cohorts' Source of all selected stores of the scanner's first plan together, or nil.
+func findTotalSource(s *Scanner, input *ReaderInput) Source {
+	for _, part := range input.Sums {
+		if c, isCohorts := part.(*CohortSums); isCohorts {
+			if total, isFound := c.findSums(s.Group, 0, input, true); isFound {
+				s.cohorts = cohortSource{total, total.Sets[0], s.shards.reader}
+				return &s.cohorts
+			}
+		}
 	}
-	s.cohorts = cohortSource{total, total.Sets[0], s.shards.reader}
-	return &s.cohorts
+	return nil
 }
 
 // AddLeftOutStores implements ReaderSums. No cohort has single stores.
