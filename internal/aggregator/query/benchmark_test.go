@@ -99,6 +99,7 @@ func loadBenchmarkChain(b *testing.B) benchmarkChain {
 		c.nodes[0].Coordinator = c.newCoordinator(c.nodes[0])
 	}
 	c.publishHours(0, 1, 6)
+	c.maintainParts()
 	return c
 }
 
@@ -154,9 +155,7 @@ func (c benchmarkChain) maintainSums() time.Duration {
 			if err := node.maintainShards(c.t.Context(), node.getRevision(), node.readMaintenanceTime()); err != nil {
 				c.t.Fatal(err)
 			}
-			if node.hasBuiltSums.Load() {
-				c.refreshCohorts(0)
-			}
+			time.Sleep(10 * time.Millisecond) // The Parts load meanwhile.
 		}
 	})
 }
@@ -183,8 +182,8 @@ func (c benchmarkChain) executePage(page *workload.Query) {
 	}
 }
 
-// BenchmarkPage measures the CPU time of both mixes of pages, without a barrier, a network or encoding. The drain runs
-// a page after each group of stores has released an hour with its late returns, and times their publication too.
+// BenchmarkPage measures the CPU time of both mixes of pages, without a barrier, a network or encoding. In the drain,
+// every store releases an hour with its late returns during each -drain-pages pages. That also times their frames.
 func BenchmarkPage(b *testing.B) {
 	if _, err := budget.LimitMemory(); err != nil { // It also sets up the heap as in a node.
 		b.Fatal(err)
@@ -225,23 +224,22 @@ func BenchmarkPage(b *testing.B) {
 		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
 	}
 	c.publishHours(0, 1, 1) // Most pages are read beside the changes of an hour.
-	c.refreshCohorts(0)
+	c.sealCuts()
 	for _, mix := range slices.Compact([]string{workload.PageMix, *benchmarkChainMix}) {
 		b.Run(mix, func(b *testing.B) { runPages(b, mix, func(int) {}) })
 	}
 	b.Run("drain", func(b *testing.B) {
-		groupCount := *benchmarkDrainPages | 1 // Odd, so that each group has stores of other shards.
-		var advanceTime, followTime time.Duration
+		const cutCount = 15 // Odd, so that each cut has stores of every shard.
+		var sealTime time.Duration
 		fmt.Printf("the maintenance after a storm took %s of CPU time\n", c.maintainSums())
+		pagesPerCut := max(1, *benchmarkDrainPages/cutCount)
 		runPages(b, workload.PageMix, func(index int) {
-			c.publishHours(index%groupCount, groupCount, 1)
-			advanceTime += measureCPUTime(c.sealCuts)
-			if index%125 == 0 { // That is maintenanceInterval at 500 pages a second.
-				followTime += measureCPUTime(func() { c.refreshCohorts(0) })
+			if index%pagesPerCut == 0 {
+				c.publishHours(index/pagesPerCut%cutCount, cutCount, 1)
+				sealTime += measureCPUTime(c.sealCuts)
 			}
 		})
-		b.ReportMetric(advanceTime.Seconds()*1000*float64(groupCount)/float64(b.N), "advance-ms/storm")
-		b.ReportMetric(followTime.Seconds()*1000*float64(groupCount)/float64(b.N), "follow-ms/storm")
+		b.ReportMetric(sealTime.Seconds()*1000*float64(cutCount*pagesPerCut)/float64(b.N), "seal-ms/storm")
 	})
 }
 
