@@ -1,9 +1,11 @@
 package query
 
 import (
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/aggregator/reader"
 	"github.com/storesum/storesum/internal/aggregator/reader/cohort"
+	"github.com/storesum/storesum/internal/aggregator/reader/image"
 )
 
 // maxPartCount bounds the result of newReaderParts.
@@ -19,8 +21,13 @@ type readerPart struct {
 // newReaderParts returns the Parts in the order of a frame's sections, which is also that in which they are offered
 // each group of queries.
 func (c *Coordinator) newReaderParts() []readerPart {
+	stores := image.New(image.Options{
+		GetTime: c.getTime, ListPresets: layout.ListPresetComparisons,
+		OnFailure: func(err error) { c.logger.Debug("owners serve the lists of stores", "error", err) },
+	})
 	return []readerPart{
 		{c.newCohortPart(), func(view any) scan.ReaderSums { return (*scan.CohortSums)(view.(*cohort.View)) }},
+		{stores, func(view any) scan.ReaderSums { return scan.ImageSums{View: view.(*image.View)} }},
 	}
 }
 

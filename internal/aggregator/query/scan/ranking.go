@@ -107,7 +107,9 @@ func (s *Scanner) scanTopStores(f *candidateFinder) (err error) {
 	table := s.writers[0].table
 	table.reserveRecords(len(table.records) + min(f.countCandidates(), 4*f.limit))
 	return f.visitCandidates(func(*rankedStore) bool { return true },
-		func(position int, stores sums.Bitmap, _ []rankedStore) error { return s.scanStores(f, position, stores) })
+		func(position int, stores sums.Bitmap, _ []rankedStore) error {
+			return s.scanStores(f, position, stores)
+		})
 }
 
 // scanStores adds a record for each of some stores of a shard that has cells.
