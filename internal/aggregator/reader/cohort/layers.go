@@ -83,7 +83,7 @@ func (p *Part) loadLayers(ctx context.Context, owners reader.Owners, slot int) e
 	if v == nil {
 		return nil
 	}
-	now, _ := p.options.GetTime()
+	now, _ := p.getTime()
 	var layers []*layer
 	missingTimes := slices.DeleteFunc(v.listLayerTimes(c, now), func(instant int64) bool {
 		kept := v.findLayer(c.readClock(instant))

@@ -55,6 +55,8 @@ type Part struct {
 	isLoading atomic.Bool
 	// builds holds a *build by its shape and shards.
 	builds sync.Map
+	// recentTime is nil unless Maintain is running. Reading the chain's time for each frame would cost more than the frame.
+	recentTime atomic.Pointer[chainTime]
 
 	// mutex orders the changes of views, and guards the fields below.
 	mutex sync.Mutex
@@ -63,6 +65,18 @@ type Part struct {
 	// recorded has the frames that a load in progress has yet to follow, while isRecording.
 	recorded    []frame
 	isRecording bool
+}
+
+type chainTime struct {
+	now   int64
+	today cell.Day
+}
+
+func (p *Part) getTime() (now int64, today cell.Day) {
+	if recent := p.recentTime.Load(); recent != nil {
+		return recent.now, recent.today
+	}
+	return p.options.GetTime()
 }
 
 // New returns a Part without sums.
@@ -169,7 +183,7 @@ func (p *Part) editView(slot int, edit func(*View)) {
 // Refresh does at once all that Maintain would do soon, and must not run beside it.
 func (p *Part) Refresh(ctx context.Context, owners reader.Owners) error {
 	c, l := getCatalog(owners.GetLayout()), loader{Part: p}
-	_, today := p.options.GetTime()
+	_, today := p.getTime()
 	if _, isCurrent := l.checkView(p.views[servingSlot].Load(), c, today); !isCurrent {
 		return p.loadGeneration(ctx, owners, c, today, budget.Interactive)
 	}
@@ -179,10 +193,13 @@ func (p *Part) Refresh(ctx context.Context, owners reader.Owners) error {
 
 // Maintain implements reader.Part.
 func (p *Part) Maintain(ctx context.Context, owners reader.Owners) {
+	defer p.recentTime.Store(nil)
 	var group conc.WaitGroup
 	defer group.Wait()
 	group.Go(func() {
 		repeatUntilDone(ctx, func() {
+			now, today := p.options.GetTime()
+			p.recentTime.Store(&chainTime{now, today})
 			if v := p.views[servingSlot].Load(); v != nil {
 				v.applyAllMoves()
 			}
@@ -254,7 +271,7 @@ func (l *loader) checkView(v *View, c *catalog, today cell.Day) (isUsable, isCur
 
 func (l *loader) loadIfDue(ctx context.Context) {
 	c := getCatalog(l.owners.GetLayout())
-	_, today := l.options.GetTime()
+	_, today := l.getTime()
 	isUsable, isCurrent := l.checkView(l.views[servingSlot].Load(), c, today)
 	if isCurrent || time.Since(l.endTime) < l.delay {
 		return

@@ -12,6 +12,8 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
+const timeSampleCount = 32
+
 var errExpiredPairs = errors.New("the replicas may differ on which hours of an unfinished day have expired")
 
 // shardState is a shard's sums at a cut, in a form that is equal on every replica.
@@ -20,7 +22,7 @@ type shardState struct {
 	stamp
 	catalog *catalog
 	shard   chain.ShardCode
-	// time is that up to which the cut's median store has released.
+	// time is that up to which the median of about timeSampleCount stores has released.
 	time int64
 }
 
@@ -28,17 +30,18 @@ type shardState struct {
 // which the one before it ended.
 func newShardState(owned *reader.OwnedCut) (*shardState, error) {
 	s := &shardState{catalog: getCatalog(owned.Layout), shard: owned.Cut.Shard}
-	codes := owned.Layout.Shards[s.shard].Stores
-	times := make([]int64, 0, len(codes))
-	for index, code := range codes {
-		switch store := owned.Cut.GetStore(code); {
-		case store.IsUnavailable:
+	for index, code := range owned.Layout.Shards[s.shard].Stores {
+		if owned.State.GetStore(index).IsUnavailable {
 			s.Excluded.Add(index)
 			s.excluded = append(s.excluded, code)
-		case owned.Sums.Cells.IsDamaged(index):
+		} else if owned.Sums.Cells.IsDamaged(index) {
 			return nil, fmt.Errorf("the cells of store %d are damaged", code)
-		case store.Summary != nil:
-			times = append(times, store.Summary.ReleasedThrough)
+		}
+	}
+	times := make([]int64, 0, 2*timeSampleCount)
+	for index, stores := 0, owned.State.Stores; index < len(stores); index += max(1, len(stores)/timeSampleCount) {
+		if summary := stores[index].Summary; summary != nil {
+			times = append(times, summary.ReleasedThrough)
 		}
 	}
 	if slices.Sort(times); len(times) > 0 {
@@ -78,7 +81,7 @@ func (p *Part) AppendChanges(output []byte, base, next *reader.OwnedCut) ([]byte
 	if err := errors.Join(olderError, newerError); err != nil {
 		return nil, err
 	}
-	_, today := p.options.GetTime()
+	_, today := p.getTime()
 	scope := newer.catalog.getFrameScope(today, cell.Day(newer.time/cell.SecondsPerDay))
 	if older.dependsOnExpiry(scope) {
 		return nil, errExpiredPairs
