@@ -30,24 +30,16 @@ func (s *Snapshot) VisitStoreChanges(older *Snapshot, visit func(*StoreChange)) 
 		}
 		for index := range entry.changes {
 			c := &entry.changes[index]
-			for position := 0; position < len(c.rowChange) && !s.hidden.Contains(c.store); position++ {
-				if column := c.rowChange[position].getColumn(); column <= RefundsPaid {
+			for position := 0; position < len(c.RowChange) && !s.hidden.Contains(c.store); position++ {
+				if column := c.RowChange[position].getColumn(); column <= RefundsPaid {
 					change = StoreChange{Store: c.store, Slot: c.slot, Day: c.day, Column: column}
-					c.rowChange[position].addTo(&change.Values, 1)
+					c.RowChange[position].addTo(&change.Values, 1)
 					visit(&change)
 				}
 			}
 		}
 	}
 	return true
-}
-
-// MayHaveUnknownProducts reports whether a cell may have a product of a later catalog, which counts as folded.
-func (s *Snapshot) MayHaveUnknownProducts() bool {
-	return slices.ContainsFunc(s.periods, func(p *period) bool {
-		b := p.base.getIfBuilt()
-		return b == nil || b.HasUnknownProducts || p.hasUnknownProducts
-	})
 }
 
 // FieldPadding is the number of bytes after its fields that AddFields may load and ignore.

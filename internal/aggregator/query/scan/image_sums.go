@@ -151,11 +151,14 @@ func (s *imageSource) scanRanking(scanner *Scanner, r *ranking) error {
 	if err := scanner.scanTopStores(f); err != nil {
 		return err
 	}
+	scanner.writers[0].table.subtractRecordsFromTotals()
+	if total := findTotalSource(scanner, input); total != nil {
+		return scanner.scanTotal(total, cell.DayRange{First: s.plan.First, Last: s.plan.Last})
+	}
 	s.parts = s.parts[:0]
 	for index := range s.shards {
 		s.parts = append(s.parts, imagePart{&s.shards[index], s.shards[index].stores.All})
 	}
-	scanner.writers[0].table.subtractRecordsFromTotals()
 	return scanner.scanTotal(s, s.days)
 }
 

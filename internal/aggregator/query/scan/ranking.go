@@ -70,7 +70,7 @@ func (s *Scanner) runRankedTask(t *Task) error {
 	var part [1]scanPartition
 	f := newCandidateFinder(t.ranking, t.days, func(position int, stores sums.Bitmap) Source {
 		part[0] = scanPartition{t.parts[position].input, layout.ClassStores{Stores: stores}}
-		s.shards.selectParts(part[:], t.days, sums.ByStore)
+		s.shards.parts, s.shards.days = part[:], t.days
 		return &s.shards
 	})
 	defer f.release()
@@ -81,12 +81,7 @@ func (s *Scanner) runRankedTask(t *Task) error {
 		return err
 	}
 	s.writers[0].table.subtractRecordsFromTotals()
-	for _, parts := range splitByView(t.parts) {
-		if err := s.scanParts(parts, Target{Axis: sums.NoAxis, Days: t.days, isPruned: true}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.scanParts(t.parts, Target{Axis: sums.NoAxis, Days: t.days, isPruned: true})
 }
 
 // scanTopStores adds a record for each of the candidates among the shards of f.
