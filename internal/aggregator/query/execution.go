@@ -37,6 +37,8 @@ type job struct {
 	memory *scan.MemoryReservation
 	// needsLeftOut asks the owners for the stores that the comparisons leave out. Only owners have multi-day cells.
 	needsLeftOut, hasSpanCells bool
+	// omitsTotal asks the owners for the rows of a ranking in a table whose total is zero, since the reader has that.
+	omitsTotal bool
 }
 
 func newJob(p *scan.Plan, reservation *budget.Reservation) job {

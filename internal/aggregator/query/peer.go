@@ -74,6 +74,9 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (result *
 		if j.needsLeftOut {
 			request.LeftOutSpecs |= 1 << index
 		}
+		if j.omitsTotal {
+			request.SpecsWithoutTotal |= 1 << index
+		}
 	}
 	for _, shard := range a.shards {
 		request.Cuts = append(request.Cuts, x.cutIDs[shard].Incarnation, x.cutIDs[shard].Sequence)

@@ -84,6 +84,7 @@ func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *bud
 		}
 		x.jobs[index] = newJob(p, reservation)
 		x.jobs[index].needsLeftOut = request.LeftOutSpecs>>index&1 != 0
+		x.jobs[index].omitsTotal = request.SpecsWithoutTotal>>index&1 != 0 && p.Spec.Top != nil
 	}
 	return x, nil
 }

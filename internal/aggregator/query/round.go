@@ -35,6 +35,9 @@ func (r *batchRun) runRound(ctx context.Context, jobs []job) ([]jobSums, error) 
 		switch err := r.scanParts(ctx, group, jobs, sums); {
 		case errors.Is(err, scan.ErrDeclined):
 			remaining = append(remaining, group.Indexes...)
+			if err := r.scanRankingTotal(ctx, group, jobs, sums); err != nil {
+				return nil, err
+			}
 		case err != nil:
 			return nil, err
 		}
@@ -110,6 +113,22 @@ func (r *batchRun) scanParts(ctx context.Context, group *scan.Group, jobs []job,
 		}
 	}
 	return scan.ErrDeclined
+}
+
+// scanRankingTotal takes the total of a ranking from the reader if it can, so that owners read only the top stores.
+func (r *batchRun) scanRankingTotal(ctx context.Context, group *scan.Group, jobs []job, sums []jobSums) error {
+	j := &jobs[group.Indexes[0]]
+	if j.hasSpanCells || !group.IsRanking() {
+		return nil
+	}
+	scanner := newScanner(ctx, group, jobs, sums)
+	defer scanner.Close()
+	err := scanner.ScanRankingTotal(r.getReaderInput())
+	if errors.Is(err, scan.ErrDeclined) {
+		return nil // The table is still empty.
+	}
+	j.omitsTotal = true
+	return err
 }
 
 // gatherFromOwners adds the sums of the jobs at indexes.

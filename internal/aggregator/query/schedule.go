@@ -78,7 +78,13 @@ func (x *execution) scanShards(ctx context.Context, owned []ownedShard) (*shardR
 	}
 	permit.Release()
 	result.queueTime, permit = permit.QueueTime, budget.Permit{}
-	return result, x.runQueue(ctx, long, result.sums, nil)
+	err = x.runQueue(ctx, long, result.sums, nil)
+	for index, sums := range result.sums {
+		if x.jobs[index].omitsTotal && sums.table != nil {
+			sums.table.CancelTotal()
+		}
+	}
+	return result, err
 }
 
 // queueTasks plans the reads of each job, and sets its element of jobInputs.
@@ -106,6 +112,7 @@ func (x *execution) queueTasks(
 		}
 	}
 	for _, group := range scan.GroupPlans(plans) {
+		group.OmitsTotal = x.jobs[group.Indexes[0]].omitsTotal
 		maxTaskCost := max(1, x.longScanCost/longScanTaskCount)
 		if tasks, cost := group.ListTasks(jobInputs[group.Indexes[0]], maxTaskCost); cost >= x.longScanCost {
 			long.addTasks(group, tasks, maxTaskCost/2)

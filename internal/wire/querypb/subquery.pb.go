@@ -444,9 +444,11 @@ type Request struct {
 	// Bit i asks for Sums.left_out of specs[i].
 	LeftOutSpecs uint32 `protobuf:"varint,6,opt,name=left_out_specs,json=leftOutSpecs,proto3" json:"left_out_specs,omitempty"`
 	// An earlier round of the batch has been answered, so the peer does not refuse this one for its backlog.
-	IsFollowUp    bool `protobuf:"varint,7,opt,name=is_follow_up,json=isFollowUp,proto3" json:"is_follow_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFollowUp bool `protobuf:"varint,7,opt,name=is_follow_up,json=isFollowUp,proto3" json:"is_follow_up,omitempty"`
+	// Bit i asks for the top rows of specs[i] in a table whose total is zero. The coordinator has the total.
+	SpecsWithoutTotal uint32 `protobuf:"varint,8,opt,name=specs_without_total,json=specsWithoutTotal,proto3" json:"specs_without_total,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -526,6 +528,13 @@ func (x *Request) GetIsFollowUp() bool {
 		return x.IsFollowUp
 	}
 	return false
+}
+
+func (x *Request) GetSpecsWithoutTotal() uint32 {
+	if x != nil {
+		return x.SpecsWithoutTotal
+	}
+	return 0
 }
 
 type Response struct {
@@ -1217,7 +1226,7 @@ const file_subquery_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limitJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"C\n" +
 	"\x03Cut\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe9\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x99\x02\n" +
 	"\aRequest\x12%\n" +
 	"\x0echain_revision\x18\x01 \x01(\x04R\rchainRevision\x12\x14\n" +
 	"\x05specs\x18\x02 \x03(\fR\x05specs\x12\x16\n" +
@@ -1226,7 +1235,8 @@ const file_subquery_proto_rawDesc = "" +
 	"\x12unavailable_stores\x18\x05 \x03(\x04R\x11unavailableStores\x12$\n" +
 	"\x0eleft_out_specs\x18\x06 \x01(\rR\fleftOutSpecs\x12 \n" +
 	"\fis_follow_up\x18\a \x01(\bR\n" +
-	"isFollowUp\"\x9a\x01\n" +
+	"isFollowUp\x12.\n" +
+	"\x13specs_without_total\x18\b \x01(\rR\x11specsWithoutTotal\"\x9a\x01\n" +
 	"\bResponse\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.storesum.query.v1.RefusalR\arefusal\x12+\n" +
 	"\x04sums\x18\x02 \x03(\v2\x17.storesum.query.v1.SumsR\x04sums\x12+\n" +

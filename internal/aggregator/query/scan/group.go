@@ -11,10 +11,12 @@ import (
 
 // Group holds plans of one batch that read the same rows of the sums, such as a page's totals, regions and categories.
 // One scan reads the union of their columns, measures and sides, and adds each plan's part to that plan's table.
-// A Group is immutable.
+// A Group is immutable once it has tasks.
 type Group struct {
 	// Indexes has the position of each plan in the argument of GroupPlans.
 	Indexes []int
+	// OmitsTotal lets a ranking leave out the stores that have no record, before Table.CancelTotal.
+	OmitsTotal bool
 	// plans differ only in products and measures, and in the store group to which each shard goes.
 	plans []*Plan
 	*columnPlan

@@ -1,11 +1,11 @@
 package scan
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/reader/image"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
@@ -80,7 +80,7 @@ func (m ImageSums) ScanGroup(s *Scanner, input *ReaderInput) error {
 	source.reader = sums.NewReader(s.checkLimits)
 	defer source.reader.Close()
 	if r := s.findRanking(p.Selection.StoreCount); r != nil {
-		return source.scanRanking(s, r)
+		return source.scanRanking(s, r, input)
 	}
 	if source.countLanes(s.Group) > maxImageLanes {
 		return ErrDeclined
@@ -142,7 +142,7 @@ func (s *imageSource) scanClasses(scanner *Scanner) error {
 	return nil
 }
 
-func (s *imageSource) scanRanking(scanner *Scanner, r *ranking) error {
+func (s *imageSource) scanRanking(scanner *Scanner, r *ranking, input *ReaderInput) error {
 	f := newCandidateFinder(r, s.days, s.selectStores)
 	defer f.release()
 	for index := range s.shards {
@@ -151,21 +151,15 @@ func (s *imageSource) scanRanking(scanner *Scanner, r *ranking) error {
 	if err := scanner.scanTopStores(f); err != nil {
 		return err
 	}
-	scanner.writers[0].table.subtractRecordsFromTotals()
-	if total := findTotalSource(scanner, input); total != nil {
-		return scanner.scanTotal(total, cell.DayRange{First: s.plan.First, Last: s.plan.Last})
+	scanner.writers[0].table.CancelTotal()
+	if err := scanner.ScanRankingTotal(input); !errors.Is(err, ErrDeclined) {
+		return err
 	}
 	s.parts = s.parts[:0]
 	for index := range s.shards {
 		s.parts = append(s.parts, imagePart{&s.shards[index], s.shards[index].stores.All})
 	}
 	return scanner.scanTotal(s, s.days)
-}
-
-// scanTotal adds all of source to prunedRecord.
-func (s *Scanner) scanTotal(source Source, days cell.DayRange) error {
-	s.classes = append(s.classes[:0], layout.StoreClass{})
-	return s.ScanSource(source, Target{Axis: sums.NoAxis, Days: days, Classes: s.classes, isPruned: true})
 }
 
 // AddLeftOutStores implements ReaderSums.

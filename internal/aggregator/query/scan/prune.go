@@ -92,13 +92,14 @@ func (t *Table) keepRecords(isKept []bool) {
 	t.records = kept
 }
 
-// subtractRecordsFromTotals prepares a scan of all stores into prunedRecord, which adds the stores that have records a
-// second time.
-func (t *Table) subtractRecordsFromTotals() {
+// CancelTotal makes the total of a table with a Top zero, and keeps its rows. The sums of all stores can then be added
+// to prunedRecord, which counts those that have records a second time.
+func (t *Table) CancelTotal() {
 	clear(t.totals)
 	for column := range t.plan.columnCount {
 		values, width := t.getColumn(column)
 		pruned := values[prunedRecord*width:][:width]
+		clear(pruned)
 		for start := t.getFirstRecord() * width; start < len(values); start += width {
 			for group, value := range values[start:][:width] {
 				pruned[group] -= value

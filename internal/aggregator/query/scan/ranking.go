@@ -32,11 +32,17 @@ type ranking struct {
 // isPlainValue reports whether no doubt changes the key of a store with sales.
 func (r *ranking) isPlainValue() bool { return r.outputColumn == outputColumn{measure: r.measure} }
 
-// findRanking returns nil unless the group has one row for each store, and few of storeCount are among the top ones.
+// isRanking reports whether the group has one row for each store, and few of storeCount are among the top ones.
+func (g *Group) isRanking(storeCount int) bool {
+	p := g.plans[0]
+	return p.Spec.Top != nil && storeCount > 2*int(p.Spec.Top.Limit) && len(g.plans) == 1 && !p.isHourly &&
+		p.dimensions == 1<<layout.DimensionStore && len(p.Spec.GroupedAttributes) == 0 && len(p.productGroups) == 1
+}
+
+// findRanking returns nil unless isRanking holds.
 func (g *Group) findRanking(storeCount int) *ranking {
 	p := g.plans[0]
-	if p.Spec.Top == nil || storeCount <= 2*int(p.Spec.Top.Limit) || len(g.plans) > 1 || p.isHourly ||
-		p.dimensions != 1<<layout.DimensionStore || len(p.Spec.GroupedAttributes) > 0 || len(p.productGroups) != 1 {
+	if !g.isRanking(storeCount) {
 		return nil
 	}
 	r := &ranking{p.measures.columnsByName[p.Spec.Top.Column], p.Spec.Top.Descending, int(p.Spec.Top.Limit), nil}
@@ -80,8 +86,29 @@ func (s *Scanner) runRankedTask(t *Task) error {
 	if err := s.scanTopStores(f); err != nil {
 		return err
 	}
-	s.writers[0].table.subtractRecordsFromTotals()
+	if s.OmitsTotal {
+		return nil
+	}
+	s.writers[0].table.CancelTotal()
 	return s.scanParts(t.parts, Target{Axis: sums.NoAxis, Days: t.days, isPruned: true})
+}
+
+// IsRanking reports whether a scan of the group may read only its top stores, beside its total.
+func (g *Group) IsRanking() bool { return g.isRanking(g.plans[0].Selection.StoreCount) }
+
+// ScanRankingTotal adds the cohorts' sums of all stores of a ranking to prunedRecord, or returns ErrDeclined.
+func (s *Scanner) ScanRankingTotal(input *ReaderInput) error {
+	source := findTotalSource(s, input)
+	if source == nil {
+		return ErrDeclined
+	}
+	return s.scanTotal(source, cell.DayRange{First: s.plans[0].First, Last: s.plans[0].Last})
+}
+
+// scanTotal adds all of source to prunedRecord.
+func (s *Scanner) scanTotal(source Source, days cell.DayRange) error {
+	s.classes = append(s.classes[:0], layout.StoreClass{})
+	return s.ScanSource(source, Target{Axis: sums.NoAxis, Days: days, Classes: s.classes, isPruned: true})
 }
 
 // scanTopStores adds a record for each of the candidates among the shards of f.
