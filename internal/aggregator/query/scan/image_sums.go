@@ -30,7 +30,8 @@ func (m ImageSums) openSource(p *Plan, input *ReaderInput) *imageSource {
 	s := imageSourcePool.Get().(*imageSource)
 	s.plan, s.days = p, cell.DayRange{First: cell.MaxDay, Last: -1}
 	for _, stores := range p.Selection.Shards {
-		if stores = p.layout.RemoveStores(stores, input.Unavailable); len(stores.Members) == 0 {
+		stores = p.layout.RemoveStores(stores, input.Unavailable)
+		if len(stores.Members) == 0 {
 			continue
 		}
 		shard, isOpen := m.OpenShard(stores.Code, input.Cuts[stores.Code], p.layout.Shards[stores.Code].Schema)
@@ -79,7 +80,7 @@ func (m ImageSums) ScanGroup(s *Scanner, input *ReaderInput) error {
 	source.reader = sums.NewReader(s.checkLimits)
 	defer source.reader.Close()
 	if r := s.findRanking(p.Selection.StoreCount); r != nil {
-		return source.scanRanking(s, r, input)
+		return source.scanRanking(s, r)
 	}
 	if source.countLanes(s.Group) > maxImageLanes {
 		return ErrDeclined
@@ -141,7 +142,7 @@ func (s *imageSource) scanClasses(scanner *Scanner) error {
 	return nil
 }
 
-func (s *imageSource) scanRanking(scanner *Scanner, r *ranking, input *ReaderInput) error {
+func (s *imageSource) scanRanking(scanner *Scanner, r *ranking) error {
 	f := newCandidateFinder(r, s.days, s.selectStores)
 	defer f.release()
 	for index := range s.shards {

@@ -16,7 +16,7 @@ import (
 // Two steps bound each store's sort key, and so narrow them:
 //
 //  1. readKeys reads only the operands of every store's key (sort_keys.go). That settles most orders by a plain value.
-//  2. evaluateKeys computes the key of the remaining ones as their rows will, from the sides and measures that it needs.
+//  2. evaluateKeys computes the key of the remaining ones as their rows will, from only the sums that it needs.
 //
 // The sums of all stores together then go to prunedRecord, less those of the candidates.
 
