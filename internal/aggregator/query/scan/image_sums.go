@@ -80,7 +80,7 @@ func (m ImageSums) ScanGroup(s *Scanner, input *ReaderInput) error {
 	source.reader = sums.NewReader(s.checkLimits)
 	defer source.reader.Close()
 	if r := s.findRanking(p.Selection.StoreCount); r != nil {
-		return source.scanRanking(s, r)
+		return source.scanRanking(s, r, input)
 	}
 	if source.countLanes(s.Group) > maxImageLanes {
 		return ErrDeclined
@@ -142,7 +142,7 @@ func (s *imageSource) scanClasses(scanner *Scanner) error {
 	return nil
 }
 
-func (s *imageSource) scanRanking(scanner *Scanner, r *ranking) error {
+func (s *imageSource) scanRanking(scanner *Scanner, r *ranking, input *ReaderInput) error {
 	f := newCandidateFinder(r, s.days, s.selectStores)
 	defer f.release()
 	for index := range s.shards {
