@@ -180,6 +180,7 @@ func (c benchmarkChain) executePage(page *workload.Query) {
 	if err != nil || errors.Join(batch.Errors...) != nil {
 		c.t.Fatal(page.View, err, batch)
 	}
+	batch.Release()
 }
 
 // BenchmarkPage measures the CPU time of both mixes of pages, without a barrier, a network or encoding. In the drain,
