@@ -31,7 +31,9 @@ func (r *batchRun) runRound(ctx context.Context, jobs []job) ([]jobSums, error) 
 		}
 	}
 	var remaining []int
+	openDoubts := func() (layout.Doubts, func()) { return r.view, func() {} }
 	for _, group := range scan.GroupPlans(plans) {
+		group.OpenDoubts = openDoubts
 		switch err := r.scanParts(ctx, group, jobs, sums); {
 		case errors.Is(err, scan.ErrDeclined):
 			remaining = append(remaining, group.Indexes...)

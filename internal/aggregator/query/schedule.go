@@ -11,6 +11,7 @@ import (
 	"github.com/sourcegraph/conc"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 )
 
@@ -111,8 +112,12 @@ func (x *execution) queueTasks(
 			plans[jobIndex] = nil
 		}
 	}
+	openDoubts := func() (layout.Doubts, func()) {
+		view := x.newOwnerView(owned)
+		return view, view.Release
+	}
 	for _, group := range scan.GroupPlans(plans) {
-		group.OmitsTotal = x.jobs[group.Indexes[0]].omitsTotal
+		group.OmitsTotal, group.OpenDoubts = x.jobs[group.Indexes[0]].omitsTotal, openDoubts
 		maxTaskCost := max(1, x.longScanCost/longScanTaskCount)
 		if tasks, cost := group.ListTasks(jobInputs[group.Indexes[0]], maxTaskCost); cost >= x.longScanCost {
 			long.addTasks(group, tasks, maxTaskCost/2)

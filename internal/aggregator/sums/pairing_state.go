@@ -2,7 +2,6 @@ package sums
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"sync"
 
@@ -89,27 +88,6 @@ func (s salesDays) findFirstDifference(other salesDays) cell.Day {
 		}
 	}
 	return first
-}
-
-// findFirstDifference is findFirstChange for two timelines of which neither need be the other's successor.
-func (t *timeline) findFirstDifference(other *timeline) cell.Day {
-	getEnd := func(t *timeline, entry int) cell.Day {
-		if entry+1 < len(t.starts) {
-			return t.starts[entry+1]
-		}
-		return endOfDays
-	}
-	day := cell.Day(0)
-	for entry, otherEntry := 0, 0; day < endOfDays && t.states[entry] == other.states[otherEntry]; {
-		day = min(getEnd(t, entry), getEnd(other, otherEntry))
-		if day == getEnd(t, entry) {
-			entry++
-		}
-		if day == getEnd(other, otherEntry) {
-			otherEntry++
-		}
-	}
-	return day
 }
 
 // pairedStore is one store of a PairingState. runs is nil while the schema lacks the store.
@@ -281,7 +259,7 @@ func (e *cachedComparison) update(s *Snapshot, days cell.DayRange, offset cell.D
 		}
 		if old.Schema == s.Schema && old.firstHourlyDay == s.firstHourlyDay && e.whole.Days.First <= days.First {
 			withPrefix.preparedEnd = min(
-				old.states.findFirstDifference(&s.states), old.sales.findFirstDifference(s.sales), e.whole.Days.Last+1)
+				old.states.findFirstChange(&s.states), old.sales.findFirstDifference(s.sales), e.whole.Days.Last+1)
 		}
 	}
 	e.lastOrigin = s
@@ -318,27 +296,24 @@ func (c *Comparison) HasUnfinishedPairs(days cell.DayRange) bool {
 	return false
 }
 
-// PairSlots is some of the slots of one store's pair of days.
-type PairSlots struct {
-	Store    int
-	LaterDay cell.Day
-	Slots    block.SlotSet
-}
-
-// ListUnfinishedPairs yields what kind has of those pairs of stores on days of which only some hours are known.
-func (c *Comparison) ListUnfinishedPairs(kind Kind, days cell.DayRange, stores Bitmap) iter.Seq[PairSlots] {
-	return func(yield func(PairSlots) bool) {
-		for day := max(days.First, c.unfinishedDays.First); day <= min(days.Last, c.unfinishedDays.Last); day++ {
-			for _, group := range c.getUnfinished(day) {
-				paired := c.getStores(day, PairedHours)
-				for word, members := range group.stores {
-					for bit := range (Bitmap{members & stores.getWord(word)}).IterateStores {
-						slots := pairState{group.slots, paired[word]>>bit&1 != 0}.selectSlots(kind)
-						if slots != 0 && !yield(PairSlots{64*word + bit, day, slots}) {
-							return
-						}
-					}
-				}
+// VisitUnfinishedPairs calls visit with the slots that kind has of those pairs of stores on days of which only some
+// hours are known. During each call, buffer, which is as long as stores, has the stores with those slots.
+func (c *Comparison) VisitUnfinishedPairs(
+	kind Kind, days cell.DayRange, stores, buffer Bitmap, visit func(laterDay cell.Day, slots block.SlotSet),
+) {
+	for day := max(days.First, c.unfinishedDays.First); day <= min(days.Last, c.unfinishedDays.Last); day++ {
+		for _, group := range c.getUnfinished(day) {
+			pairedSlots := pairState{group.slots, true}.selectSlots(kind)
+			otherSlots := pairState{group.slots, false}.selectSlots(kind)
+			buffer.setIntersection(stores, group.stores)
+			switch paired := c.getStores(day, PairedHours); { // A kind has the same slots of both, or of only one.
+			case pairedSlots == 0:
+				buffer.setDifference(buffer, paired)
+			case otherSlots == 0:
+				buffer.setIntersection(buffer, paired)
+			}
+			if !buffer.isEmpty() {
+				visit(day, pairedSlots|otherSlots)
 			}
 		}
 	}

@@ -54,6 +54,9 @@ func AddFields(sums []int64, fields []byte, width int, bias, sign int64) {
 	addFieldsPortably(sums[vectorCount:], fields[vectorCount*width/8:], width, bias, sign)
 }
 
+// PrefetchBytes starts to load data into the cache.
+func PrefetchBytes(data []byte) { prefetchLines(data) }
+
 // Subtract returns the stores of b that other lacks, or nil if there are none.
 func (b Bitmap) Subtract(other Bitmap) Bitmap {
 	if other.containsAll(b) {

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
@@ -47,15 +48,20 @@ func (h firstPositions) addPosition(position rowPosition) {
 	h[index] = position
 }
 
-// rankedStore bounds the sort key of a store's row, whatever its doubts.
+// rankedStore is a store whose row, if it has one, comes no earlier than its key says.
 type rankedStore struct {
-	earliestKey, latestKey uint64
-	rank                   uint32
+	key uint64
+	// rank is set once all keys have been read. Few stores remain by then, and each lookup is two cache misses.
+	rank uint32
 	// shard is an index into candidateFinder.shards, and index the store's in it.
 	shard, index int32
-	// hasRow is set if the row is known to exist. isEvaluated is set once the keys are those of evaluateKeys.
-	hasRow, isEvaluated bool
+	// isExact means that the row exists and has that key. Otherwise isEvaluated means that only its full row can tell.
+	isExact, isEvaluated bool
 }
+
+func (s *rankedStore) getPosition() rowPosition { return rowPosition{s.key, s.rank} }
+
+func (s *rankedStore) isPending() bool { return !s.isExact && !s.isEvaluated }
 
 // candidateFinder selects the stores of some shards that can be among the first rows.
 type candidateFinder struct {
@@ -66,7 +72,8 @@ type candidateFinder struct {
 	selectStores func(position int, stores sums.Bitmap) Source
 	// stores ascends by shard and index. It lacks only those that are known to follow the first rows.
 	stores []rankedStore
-	first  firstPositions
+	// first has the first exact rows, and batch the first pending stores.
+	first, batch firstPositions
 	// selected is the buffer of visitCandidates, and buffers are those of readKeys.
 	selected sums.Bitmap
 	buffers  [4][]int64
@@ -84,32 +91,51 @@ func newCandidateFinder(r *ranking, days cell.DayRange, selectStores func(int, s
 func (f *candidateFinder) release() {
 	clear(f.shards)
 	*f = candidateFinder{
-		shards: f.shards[:0], stores: f.stores[:0], first: f.first, selected: f.selected, buffers: f.buffers,
+		shards: f.shards[:0], stores: f.stores[:0], first: f.first, batch: f.batch, selected: f.selected,
+		buffers: f.buffers,
 	}
 	candidateFinderPool.Put(f)
 }
 
-// findCutoff sets the cutoff from the stores that have a row.
-func (f *candidateFinder) findCutoff() {
+// rankStores sets the ranks of the stores that can still be candidates, and removes the others.
+func (f *candidateFinder) rankStores(groupRanks []uint32) {
+	f.stores = slices.DeleteFunc(f.stores, func(store rankedStore) bool { return store.key > f.first[0].key })
+	for index := range f.stores {
+		store := &f.stores[index]
+		store.rank = groupRanks[f.shards[store.shard].FindMember(store.index).Group]
+	}
+}
+
+// keepCandidates removes the stores that follow the first exact rows, and returns the number of pending ones left.
+func (f *candidateFinder) keepCandidates() (pendingCount int) {
 	f.first.reset(f.limit)
 	for index := range f.stores {
-		if store := &f.stores[index]; store.hasRow {
-			f.first.addPosition(rowPosition{store.latestKey, store.rank})
+		if store := &f.stores[index]; store.isExact {
+			f.first.addPosition(store.getPosition())
 		}
 	}
+	kept := f.stores[:0]
+	for _, store := range f.stores {
+		if !f.first[0].isBefore(store.getPosition()) {
+			kept = append(kept, store)
+			if store.isPending() {
+				pendingCount++
+			}
+		}
+	}
+	f.stores = kept
+	return pendingCount
 }
 
-func (f *candidateFinder) isCandidate(store *rankedStore) bool {
-	return !f.first[0].isBefore(rowPosition{store.earliestKey, store.rank})
-}
-
-func (f *candidateFinder) countCandidates() (count int) {
+// findBatchEnd returns the position of the last of the first count pending stores, apart from those without a key.
+func (f *candidateFinder) findBatchEnd(count int) rowPosition {
+	f.batch.reset(min(count, len(f.stores)))
 	for index := range f.stores {
-		if f.isCandidate(&f.stores[index]) {
-			count++
+		if store := &f.stores[index]; store.isPending() && store.key != unknownKey {
+			f.batch.addPosition(store.getPosition())
 		}
 	}
-	return count
+	return f.batch[0]
 }
 
 // visitCandidates calls visit for each shard with candidates that isIncluded accepts. Those are in selected, and stores
@@ -120,7 +146,7 @@ func (f *candidateFinder) visitCandidates(
 	for stores := f.stores; len(stores) > 0 && err == nil; {
 		count, position := 0, stores[0].shard
 		for f.selected = f.selected[:0]; count < len(stores) && stores[count].shard == position; count++ {
-			if store := &stores[count]; f.isCandidate(store) && isIncluded(store) {
+			if store := &stores[count]; isIncluded(store) {
 				f.selected.Add(int(store.index))
 			}
 		}

@@ -17,6 +17,8 @@ type Group struct {
 	Indexes []int
 	// OmitsTotal lets a ranking leave out the stores that have no record, before Table.CancelTotal.
 	OmitsTotal bool
+	// OpenDoubts returns those that the rows of a ranking will have. It may be called on any goroutine of the scan.
+	OpenDoubts func() (doubts layout.Doubts, release func())
 	// plans differ only in products and measures, and in the store group to which each shard goes.
 	plans []*Plan
 	*columnPlan

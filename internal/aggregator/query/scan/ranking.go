@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,7 +12,7 @@ import (
 )
 
 // A query for the top stores reads all sums only of the candidates, which are the stores that can be among its rows.
-// Two steps bound each store's sort key, and so narrow them:
+// Two steps narrow them:
 //
 //  1. readKeys reads only the operands of every store's key (sort_keys.go). That settles most orders by a plain value.
 //  2. evaluateKeys computes the key of the remaining ones as their rows will, from only the sums that it needs.
@@ -112,31 +111,24 @@ func (s *Scanner) scanTotal(source Source, days cell.DayRange) error {
 }
 
 // scanTopStores adds a record for each of the candidates among the shards of f.
-func (s *Scanner) scanTopStores(f *candidateFinder) (err error) {
-	for position := 0; position < len(f.shards) && err == nil; position++ {
-		err = s.readKeys(f, position)
-	}
-	switch {
-	case err != nil:
-	case !f.isPlainValue() || f.operands == nil:
-		// The best stores by their earliest keys give a cutoff, which leaves few others to evaluate.
-		f.findCutoff()
-		err = s.evaluateKeys(f, func(*rankedStore) bool { return true })
-		if err == nil {
-			err = s.evaluateKeys(f, func(store *rankedStore) bool { return !store.isEvaluated })
+func (s *Scanner) scanTopStores(f *candidateFinder) error {
+	for position := range f.shards {
+		if err := s.readKeys(f, position); err != nil {
+			return err
 		}
-	case f.countCandidates() > 4*f.limit:
-		err = s.evaluateKeys(f, func(store *rankedStore) bool { return !store.hasRow })
 	}
-	if err != nil {
-		return err
+	f.rankStores(s.plans[0].Selection.GroupRanks)
+	if f.keepCandidates() > f.limit {
+		if err := s.evaluateKeys(f); err != nil {
+			return err
+		}
 	}
 	table := s.writers[0].table
-	table.reserveRecords(len(table.records) + min(f.countCandidates(), 4*f.limit))
-	return f.visitCandidates(func(*rankedStore) bool { return true },
-		func(position int, stores sums.Bitmap, _ []rankedStore) error {
-			return s.scanStores(f, position, stores)
-		})
+	table.reserveRecords(len(table.records) + min(len(f.stores), 2*f.limit))
+	scanStores := func(position int, stores sums.Bitmap, _ []rankedStore) error {
+		return s.scanStores(f, position, stores)
+	}
+	return f.visitCandidates(func(*rankedStore) bool { return true }, scanStores)
 }
 
 // scanStores adds a record for each of some stores of a shard that has cells.
@@ -159,82 +151,83 @@ func (p *Plan) planKeyRows(c outputColumn) *Plan {
 	return &keyPlan
 }
 
-// evaluateKeys sets the keys of the candidates that isIncluded accepts, and then the cutoff.
-func (s *Scanner) evaluateKeys(f *candidateFinder, isIncluded func(*rankedStore) bool) error {
-	keyPlan := s.plans[0].planKeyRows(f.outputColumn)
-	scanner := NewScanner(s.ctx, GroupPlans([]*Plan{keyPlan})[0], s.memories)
+// evaluateKeys evaluates the pending stores in growing batches, the earliest first, until few are left.
+// The first batch usually gives a cutoff that leaves few.
+func (s *Scanner) evaluateKeys(f *candidateFinder) (err error) {
+	scanner := NewScanner(s.ctx, GroupPlans([]*Plan{s.plans[0].planKeyRows(f.outputColumn)})[0], s.memories)
 	defer scanner.Close()
-	w := &scanner.writers[0]
-	releaseTable := func() {
-		w.table.countBytes(-w.table.countedBytes)
-		w.table.Release()
-	}
-	defer releaseTable()
-	err := f.visitCandidates(isIncluded, func(position int, selected sums.Bitmap, stores []rankedStore) error {
-		releaseTable() // One shard's table stays in the cache.
-		w.table, w.buckets = NewTable(keyPlan, s.memories[0]), w.buckets[:0]
-		w.table.reserveRecords(selected.Count())
+	table := scanner.GetTable(0)
+	defer table.Release()
+	defer func() { table.countBytes(-table.countedBytes) }()
+	doubts, releaseDoubts := s.OpenDoubts()
+	defer releaseDoubts()
+	table.SetDoubts(doubts)
+	evaluateShard := func(position int, selected sums.Bitmap, stores []rankedStore) error {
+		table.removeRecords() // One shard's records stay in the cache.
 		if err := scanner.scanStores(f, position, selected); err != nil {
 			return err
 		}
-		return f.setKeys(w, selected, stores)
-	})
-	for index := range f.stores {
-		store := &f.stores[index]
-		store.hasRow = store.hasRow && (store.isEvaluated || f.isPlainValue())
+		return f.setKeys(&scanner.writers[0], selected, stores)
 	}
-	f.findCutoff()
+	for count, isDone := f.limit+f.limit/4, false; !isDone && err == nil; count *= 8 {
+		end := f.findBatchEnd(count)
+		isInBatch := func(store *rankedStore) bool { return store.isPending() && !end.isBefore(store.getPosition()) }
+		err = f.visitCandidates(isInBatch, evaluateShard)
+		isDone = f.keepCandidates() <= f.limit/4
+	}
 	return err
 }
 
-// setKeys sets the keys of those of stores that are selected, which w has just read. The table has no doubts. They can
-// remove both bounds of a side, which leaves the row's value in the order, and the value of a side only if it has no
-// sales. They can add a row without sums, and remove none.
+// setKeys sets the keys of those of stores that are selected, which w has just read.
 func (f *candidateFinder) setKeys(w *tableWriter, selected sums.Bitmap, stores []rankedStore) error {
-	p, list := w.plan, rowList{scratch: getScratch(), table: w.table}
+	p, t, list := w.plan, w.table, rowList{scratch: getScratch(), table: w.table}
 	defer list.release()
-	for store := range selected.IterateStores {
-		w.findRecord(store)
-	}
 	if err := list.listRows(); err != nil {
 		return err
 	}
-	isListed := list.codes.AllocateZeros(len(w.table.records))
+	for store := range selected.IterateStores { // Other sums can give a store without these a row.
+		w.findRecord(store)
+	}
+	isListed := list.codes.AllocateZeros(len(t.records))
 	for _, r := range list.rows {
 		isListed[r.record] = 1
 	}
-	list.rows = list.scratch.rows.Allocate(len(w.table.records))
-	for record, key := range w.table.records {
+	list.rows = list.scratch.rows.Allocate(len(t.records))
+	for record, key := range t.records {
 		list.rows[record] = row{[...]uint32{key.bucket, key.storeGroup, 0}, uint32(record)}
 	}
-	current, previous := f.getSides()
-	if previous.statistic == statisticPreviousTotal { // Another shard can give the total an earlier range.
+	// A side without sales is null unless the total has an earlier range, which another shard can give it.
+	_, previous := f.getSides()
+	dependsOnTotal := previous.statistic == statisticPreviousTotal
+	if dependsOnTotal {
 		list.total.getPairCounts(f.comparison, sums.PairedHours)[0]++
 	}
-	values := list.computeOrderValues(outputColumn{f.measure, f.statistic, boundNone, f.comparison})
-	bounds := values
-	if f.bound != boundNone {
-		bounds = list.computeOrderValues(f.outputColumn)
-	}
-	getSales := func(s side) []int64 {
-		return w.table.getAccumulator(p.sideOffsets[s.getIndex()] + p.positions[measures.Sales])
-	}
-	currentSales, previousSales, hasNoOtherRows := getSales(current), getSales(previous), p.isAccumulator(f.outputColumn)
+	values, hasNoOtherRows := list.computeOrderValues(f.outputColumn), p.isAccumulator(f.outputColumn)
+	previousSales := t.getAccumulator(p.sideOffsets[previous.getIndex()] + p.positions[measures.Sales])
 	for index := range stores {
 		store := &stores[index]
 		if !selected.Contains(int(store.index)) {
 			continue
 		}
 		record := w.findRecord(int(store.index))
-		keys := [...]uint64{getSortKey(values[record], f.isDescending), getSortKey(bounds[record], f.isDescending)}
-		store.earliestKey, store.latestKey = slices.Min(keys[:]), slices.Max(keys[:])
-		store.hasRow, store.isEvaluated = isListed[record] != 0, true
-		if currentSales[record*p.groupCount] == 0 || previousSales[record*p.groupCount] == 0 {
-			store.latestKey = nullKey
+		store.key, store.isEvaluated = getSortKey(values[record], f.isDescending), true
+		if hasNoOtherRows && isListed[record] == 0 {
+			store.key = nullKey
 		}
-		if hasNoOtherRows && !store.hasRow {
-			store.earliestKey = nullKey
-		}
+		mayBeNull := dependsOnTotal && previousSales[record*p.groupCount] == 0
+		store.isExact = isListed[record] != 0 && (!mayBeNull || store.key == nullKey)
 	}
 	return nil
+}
+
+// removeRecords empties a table without a Top, and keeps its time buckets and doubts.
+func (t *Table) removeRecords() {
+	for column := range t.plan.columnCount {
+		values, _ := t.getColumn(column)
+		clear(values)
+	}
+	for _, key := range t.records {
+		*t.findRecordIndex(key) = 0
+	}
+	t.records = t.records[:0]
 }

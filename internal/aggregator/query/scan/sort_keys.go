@@ -11,8 +11,8 @@ import (
 	"github.com/storesum/storesum/internal/measures"
 )
 
-// nullKey is the sort key of model.Null.
-const nullKey = math.MaxUint64
+// nullKey is the sort key of model.Null, and unknownKey that of a row that can come anywhere.
+const nullKey, unknownKey = math.MaxUint64, 0
 
 // keyOperands says which sums a ranking's keys are computed from.
 //
@@ -77,18 +77,15 @@ func (p *Plan) planKeyOperands(r *ranking) *keyOperands {
 	return o
 }
 
-// readKeys adds the stores of one shard to f.stores. Under a plain value it leaves out those after the cutoff so far.
-// Under any other it only guesses hasRow and latestKey.
+// readKeys adds the stores of one shard to f.stores, without some that follow the first exact rows so far.
 func (s *Scanner) readKeys(f *candidateFinder, position int) error {
-	shard, ranks := f.shards[position], s.plans[0].Selection.GroupRanks
-	addStore := func(store int, key uint64, hasRow bool) rowPosition {
-		rank := ranks[shard.FindMember(int32(store)).Group]
-		f.stores = append(f.stores, rankedStore{key, key, rank, int32(position), int32(store), hasRow, false})
-		return rowPosition{key, rank}
+	shard := f.shards[position]
+	addStore := func(store int, key uint64, isExact bool) {
+		f.stores = append(f.stores, rankedStore{key: key, shard: int32(position), index: int32(store), isExact: isExact})
 	}
 	if f.operands == nil {
 		for store := range shard.All.IterateStores {
-			addStore(store, 0, false)
+			addStore(store, unknownKey, false)
 		}
 		return nil
 	}
@@ -99,9 +96,7 @@ func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 	if !f.isPlainValue() {
 		keys, err := s.readEarliestKeys(f)
 		for store := range shard.All.IterateStores {
-			if err == nil {
-				addStore(store, uint64(keys[store]), keys[store] != 0)
-			}
+			addStore(store, uint64(keys[store]), false)
 		}
 		return err
 	}
@@ -113,12 +108,10 @@ func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 			break
 		}
 		if shard.All.Contains(store) {
-			hasRow := sales[store]|operands[store] != 0
-			position := addStore(store, getSortKey(values[store], f.isDescending), hasRow)
-			if f.first[0].isBefore(position) {
-				f.stores = f.stores[:len(f.stores)-1]
-			} else if hasRow {
-				f.first.addPosition(position)
+			key, isExact := getSortKey(values[store], f.isDescending), sales[store]|operands[store] != 0
+			addStore(store, key, isExact)
+			if isExact {
+				f.first.addPosition(rowPosition{key, math.MaxUint32})
 			}
 		}
 	}
@@ -170,7 +163,7 @@ func (s *Scanner) readEarliestKeys(f *candidateFinder) (keys []int64, err error)
 	for store, value := range keys {
 		keys[store] = int64(getSortKey(value, f.isDescending))
 		if value == model.Null && f.bound != boundNone && (hourCounts == nil || hourCounts[store] != 0) {
-			keys[store] = 0
+			keys[store] = unknownKey
 		}
 	}
 	return keys, err

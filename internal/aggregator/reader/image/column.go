@@ -69,6 +69,17 @@ func (c *column) addTo(output []int64, sign int64) {
 	sums.AddFields(output[:min(len(output), int(c.count))], c.fields, 8*int(c.width), c.getBias(), sign)
 }
 
+// addStores adds sign times the value of each of stores to output, at the store times stride.
+func (c *column) addStores(output []int64, stride int, stores sums.Bitmap, sign int64) {
+	local := *c // No write to output can change it.
+	for word := 0; word < len(stores) && local.count > 0; word++ {
+		for members := stores[word]; members != 0; members &= members - 1 {
+			store := 64*word + bits.TrailingZeros64(members)
+			output[store*stride] += sign * local.getValue(store)
+		}
+	}
+}
+
 // sumStores returns the sum of the values of stores, which has storeCount members.
 func (c *column) sumStores(stores sums.Bitmap, storeCount int) int64 {
 	var flip uint64

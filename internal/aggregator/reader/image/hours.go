@@ -86,6 +86,27 @@ func (r hourRow) addSlots(output []int64, stride, measure int, slots block.SlotS
 	}
 }
 
+// sumSlots returns the sum of measure in slots.
+func (r hourRow) sumSlots(measure int, slots block.SlotSet) (sum int64) {
+	width, end, stored := int(r[8+measure]), r.locateMeasure(measure), r.getSlots()
+	if width == 0 {
+		return 0
+	}
+	// A comparison mostly takes the first hours or the last slot, which are consecutive in the row.
+	for slots &= stored; slots != 0; {
+		first := slots & -slots
+		skipped := stored &^ slots & -first
+		run := slots & (skipped&-skipped - 1)
+		position := end + width*bits.OnesCount64(uint64(stored&(first-1)))
+		for range bits.OnesCount64(uint64(run)) {
+			position += width
+			sum += r.readValue(position, width)
+		}
+		slots &^= run
+	}
+	return sum
+}
+
 // addInPlace adds c to the row, unless that lacks its slot or is too narrow.
 func (r hourRow) addInPlace(c *change) (isAdded bool) {
 	width, slots := int(r[8+c.measure]), r.getSlots()
@@ -121,6 +142,15 @@ func (t *hourTable) getRow(store int) hourRow {
 		return t.data[t.starts[store]:]
 	}
 	return t.data
+}
+
+// prefetchRows makes the cache misses of the rows of stores overlap.
+func (t *hourTable) prefetchRows(stores sums.Bitmap) {
+	const usualRowSize = 192
+	for store := range stores.IterateStores {
+		row := t.getRow(store)
+		sums.PrefetchBytes(row[:min(len(row), usualRowSize)])
+	}
 }
 
 // startRow makes the next bytes that are appended to data the row of store.

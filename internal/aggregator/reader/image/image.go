@@ -40,6 +40,7 @@ type View struct {
 type shardEntry struct {
 	// version is nil before the shard's first frame, and sums until the shard is loaded.
 	version *version
+	id      cut.ID
 	sums    *shardSums
 	chain   *versionChain
 	// hasBeenLoaded stays set when the shard is dropped. Every node drops it at the same frame, so none is slower.
@@ -75,7 +76,7 @@ func (m *Image) editShard(shard chain.ShardCode, edit func(*shardEntry)) {
 
 // dropSums starts a new chain of versions at id.
 func (m *Image) dropSums(e *shardEntry, id cut.ID) {
-	e.version, e.sums, e.chain = &version{id: id}, nil, &versionChain{}
+	e.version, e.id, e.sums, e.chain = &version{}, id, nil, &versionChain{}
 	sendSignal(m.hasDroppedShard)
 }
 
@@ -83,13 +84,13 @@ func (m *Image) dropSums(e *shardEntry, id cut.ID) {
 func (m *Image) ApplyChanges(shard chain.ShardCode, base, next cut.ID, staged any) {
 	m.editShard(shard, func(e *shardEntry) {
 		s, hasSection := staged.(*section)
-		if !hasSection || e.version == nil || e.version.id != base {
+		if !hasSection || e.version == nil || e.id != base {
 			m.dropSums(e, next)
 			return
 		}
-		v := &version{id: next, section: s}
+		v := &version{section: s}
 		e.version.next.Store(v)
-		e.version = v
+		e.version, e.id = v, next
 	})
 	sendSignal(m.hasSections)
 }
@@ -109,7 +110,7 @@ func (m *Image) IsLoaded() bool {
 
 // OpenShard returns a shard, unless the view lacks its sums at the cut id, or they do not fit schema.
 func (v *View) OpenShard(shard chain.ShardCode, id cut.ID, schema *sums.Schema) (_ Shard, isOpen bool) {
-	if int(shard) >= len(v.shards) || v.shards[shard].sums == nil || v.shards[shard].version.id != id {
+	if int(shard) >= len(v.shards) || v.shards[shard].sums == nil || v.shards[shard].id != id {
 		return Shard{}, false
 	}
 	return v.shards[shard].open(schema)

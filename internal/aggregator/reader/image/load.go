@@ -116,7 +116,7 @@ func decodeShard(reply []byte, v *version, schema *sums.Schema) (*shardSums, err
 	s.applyHeader(&summaries.shardHeader)
 	buffer := make([]int64, s.storeCount)
 	for d.HasMore() {
-		p := &period{first: sums.PeriodDays * cell.Day(d.ReadCount(int(cell.MaxDay/sums.PeriodDays)))}
+		p := periodEntry{sums.PeriodDays * cell.Day(d.ReadCount(int(cell.MaxDay/sums.PeriodDays))), &period{}}
 		d.Check(len(s.totals) == 0 || s.totals[len(s.totals)-1].first < p.first, "the periods do not ascend")
 		for index := range (sums.Bitmap{uint64(d.ReadCount(1<<sums.PeriodDays - 1))}).IterateStores {
 			s.addDay(p.first + cell.Day(index))

@@ -66,7 +66,7 @@ func (m *Image) Maintain(ctx context.Context, owners reader.Owners) {
 			}
 			t := tasks[shard]
 			if e.version == nil || l == nil || shard >= len(l.Shards) || t.isRunning.Load() ||
-				t.completed == (taskInput{e.version.id, e.chain, l, clock}) {
+				t.completed == (taskInput{e.id, e.chain, l, clock}) {
 				continue
 			}
 			t.isRunning.Store(true)
@@ -108,7 +108,7 @@ func (t *shardTask) run(ctx context.Context, l *layout.Layout, clock time.Time, 
 		shard, isOpen := e.open(schema)
 		isComplete = isOpen && len(t.keepHours(shard, l, clock)) == 0
 		if !isOpen {
-			t.editShard(t.shard, func(current *shardEntry) { t.dropSums(current, current.version.id) })
+			t.editShard(t.shard, func(current *shardEntry) { t.dropSums(current, current.id) })
 		}
 	}
 	if !isComplete {
@@ -117,7 +117,7 @@ func (t *shardTask) run(ctx context.Context, l *layout.Layout, clock time.Time, 
 		<-permits
 	}
 	if isComplete {
-		t.completed = taskInput{e.version.id, e.chain, l, clock}
+		t.completed = taskInput{e.id, e.chain, l, clock}
 	}
 	if err != nil && ctx.Err() == nil {
 		t.failureCount++
@@ -149,7 +149,7 @@ func (t *shardTask) loadShard(
 ) (e shardEntry, isComplete bool, err error) {
 	schema := l.Shards[t.shard].Schema
 	load := func(request []byte) ([]byte, error) {
-		return t.owners.Load(ctx, []chain.ShardCode{t.shard}, []cut.ID{e.version.id}, request)
+		return t.owners.Load(ctx, []chain.ShardCode{t.shard}, []cut.ID{e.id}, request)
 	}
 	e = t.getEntry()
 	if e.sums == nil {

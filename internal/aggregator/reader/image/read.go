@@ -31,6 +31,8 @@ type read struct {
 	// outputs holds, by the image's measure, the sums from its index in the first lane on. measures lists those not nil.
 	outputs  [measureCount][]int64
 	measures []int
+	// hourlyCount is the number of those that rows have, which come first.
+	hourlyCount int
 	// The distances in outputs between two stores, two days and two slots. Each is 0 unless the axis has it.
 	storeStride, dayStride, slotStride int
 	err                                error
@@ -47,6 +49,9 @@ func (s *Shard) AddSums(
 	for measure, from := range &measureSources {
 		if index := columns.GetIndex(from.column); index >= 0 && output.Sums[from.measure] != nil {
 			r.outputs[measure], measures[count], count = output.Sums[from.measure][index:], measure, count+1
+		}
+		if measure < hourlyMeasureCount {
+			r.hourlyCount = count
 		}
 	}
 	r.measures = measures[:count]
@@ -82,25 +87,25 @@ func (r *read) addSource(stores sums.Bitmap) {
 	case days.First > days.Last:
 	case r.slotStride != 0:
 		for day := days.First; day <= days.Last; day++ {
-			for store := range stores.IterateStores {
-				r.addSlots(sums.PairSlots{Store: store, LaterDay: day, Slots: c.SelectSlots(kind, day, store)})
-			}
+			r.addLanesOfSlots(stores, day)
 		}
 	case kind == sums.Everything:
 		for first := days.First; first <= days.Last; first = r.findLane(first, days).Last + 1 {
-			r.addStores(stores, r.findLane(first, days))
+			r.addStores(stores, r.findLane(first, days), r.measures, r.source.Sign)
 		}
 	default:
 		if kind == sums.Missing || kind == sums.Unpaired {
 			c.VisitLeftOutRuns(kind, days, stores, func(store int, days cell.DayRange) {
 				for first := days.First; first <= days.Last; first = r.findLane(first, days).Last + 1 {
-					r.addStore(store, r.findLane(first, days), r.measures, 0, r.source.Sign)
+					r.addStore(store, r.findLane(first, days), r.measures, 0)
 				}
 			})
 		}
-		for pair := range c.ListUnfinishedPairs(kind, days, stores) {
-			r.addSlots(pair)
-		}
+		var words [16]uint64 // That is enough for most shards.
+		group := sums.Bitmap(append(words[:0], stores...))
+		c.VisitUnfinishedPairs(kind, days, stores, group, func(day cell.Day, slots block.SlotSet) {
+			r.addSlots(group, day, slots)
+		})
 	}
 }
 
@@ -112,61 +117,95 @@ func (r *read) findLane(first cell.Day, days cell.DayRange) cell.DayRange {
 	return cell.DayRange{First: first, Last: days.Last}
 }
 
-// addStores adds all cells of stores on laterDays, which have one lane.
-func (r *read) addStores(stores sums.Bitmap, laterDays cell.DayRange) {
+// addStores adds some measures of all cells of stores on laterDays, which have one lane.
+func (r *read) addStores(stores sums.Bitmap, laterDays cell.DayRange, measures []int, sign int64) {
 	// minDenseShare is the number of stores that the vector kernel adds in the time of one lookup.
 	const minDenseShare = 8
 	var buffer [4]term
 	terms, storeCount := r.totals.listTerms(&buffer, laterDays.Shift(-r.shift)), stores.Count()
-	for _, measure := range r.measures {
+	// The kernel adds every store, so only the lanes that the read leaves undefined may be among the others.
+	isDense := r.storeStride == 1 && r.source.Kind == sums.Everything && storeCount*minDenseShare > r.storeCount
+	for _, measure := range measures {
 		output := r.outputs[measure][r.getIndex(0, laterDays.First):]
 		for _, t := range terms {
-			c, sign := &t.columns[measure], t.sign*r.source.Sign
-			switch {
+			switch c := &t.columns[measure]; {
 			case r.storeStride == 0:
-				output[0] += sign * c.sumStores(stores, storeCount)
-			case r.storeStride == 1 && storeCount*minDenseShare > r.storeCount:
-				c.addTo(output, sign)
+				output[0] += t.sign * sign * c.sumStores(stores, storeCount)
+			case isDense:
+				c.addTo(output, t.sign*sign)
 			default:
-				for store := range stores.IterateStores {
-					output[store*r.storeStride] += sign * c.getValue(store)
-				}
+				c.addStores(output, r.storeStride, stores, t.sign*sign)
 			}
 		}
 	}
 }
 
 // addStore adds some measures of all cells of a store on laterDays, which have one lane, to the index of slot.
-func (r *read) addStore(store int, laterDays cell.DayRange, measures []int, slot int, sign int64) {
+func (r *read) addStore(store int, laterDays cell.DayRange, measures []int, slot int) {
 	var buffer [4]term
 	terms := r.totals.listTerms(&buffer, laterDays.Shift(-r.shift))
 	index := r.getIndex(store, laterDays.First) + slot*r.slotStride
 	for _, measure := range measures {
-		r.outputs[measure][index] += sign * sumTerms(terms, measure, store)
+		r.outputs[measure][index] += r.source.Sign * sumTerms(terms, measure, store)
 	}
 }
 
-func (r *read) addSlots(pair sums.PairSlots) {
-	day, store, slots, sign := pair.LaterDay-r.shift, pair.Store, pair.Slots, r.source.Sign
-	if slots == 0 || !r.hasDay(day) || store >= r.storeCount {
+// findHours returns the table with the rows of stores on the day that is read for laterDay, or nil if it has no cells
+// or the read has failed.
+func (r *read) findHours(stores sums.Bitmap, laterDay cell.Day) *hourTable {
+	if !r.hasDay(laterDay - r.shift) {
+		return nil
+	}
+	t := r.hours[laterDay-r.shift]
+	for word, members := range stores {
+		members &= 1<<min(64, max(0, r.storeCount-64*word)) - 1
+		if members != 0 && (t == nil || word >= len(t.known) || members&^t.known[word] != 0) {
+			r.err = ErrNoHours
+			return nil
+		}
+	}
+	if t != nil {
+		t.prefetchRows(stores)
+	}
+	return t
+}
+
+// addSlots adds some slots of stores on one day, under an axis without slots.
+func (r *read) addSlots(stores sums.Bitmap, laterDay cell.Day, slots block.SlotSet) {
+	t := r.findHours(stores, laterDay)
+	if t == nil {
 		return
 	}
-	laterDays := cell.DayRange{First: pair.LaterDay, Last: pair.LaterDay}
-	if r.slotStride == 0 && slots.Has(block.BreakdownSlot) { // It has no sums by itself.
-		r.addStore(store, laterDays, r.measures, 0, sign)
+	laterDays, sign := cell.DayRange{First: laterDay, Last: laterDay}, r.source.Sign
+	hourly, paid := r.measures[:r.hourlyCount], r.measures[r.hourlyCount:]
+	if slots.Has(int(cell.NoSlot)) {
+		r.addStores(stores, laterDays, paid, sign)
+	}
+	if slots.Has(block.BreakdownSlot) { // It has no sums by itself.
+		r.addStores(stores, laterDays, hourly, sign)
 		slots, sign = block.AllSlots&^slots, -sign
 	}
-	t := r.hours[day]
-	if t == nil || !t.known.Contains(store) {
-		r.err = ErrNoHours
+	for store := range stores.IterateStores {
+		row, index := t.getRow(store), r.getIndex(store, laterDay)
+		for position := 0; position < len(hourly) && row.getSlots()&slots != 0; position++ {
+			r.outputs[hourly[position]][index] += sign * row.sumSlots(hourly[position], slots)
+		}
+	}
+}
+
+// addLanesOfSlots adds what the source has of stores on one day, under an axis with slots.
+func (r *read) addLanesOfSlots(stores sums.Bitmap, laterDay cell.Day) {
+	t := r.findHours(stores, laterDay)
+	if t == nil {
 		return
 	}
-	row, index := t.getRow(store), r.getIndex(store, pair.LaterDay)
-	for position, measure := range r.measures {
-		if measure < hourlyMeasureCount {
-			row.addSlots(r.outputs[measure][index:], r.slotStride, measure, slots, sign)
-		} else if slots.Has(int(cell.NoSlot)) {
-			r.addStore(store, laterDays, r.measures[position:][:1], int(cell.NoSlot), sign)
+	for store := range stores.IterateStores {
+		slots, index := r.source.Comparison.SelectSlots(r.source.Kind, laterDay, store), r.getIndex(store, laterDay)
+		for _, measure := range r.measures[:r.hourlyCount] {
+			t.getRow(store).addSlots(r.outputs[measure][index:], r.slotStride, measure, slots, r.source.Sign)
+		}
+		if paid := r.measures[r.hourlyCount:]; len(paid) > 0 && slots.Has(int(cell.NoSlot)) {
+			r.addStore(store, cell.DayRange{First: laterDay, Last: laterDay}, paid, int(cell.NoSlot))
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -13,7 +12,6 @@ import (
 // version is one cut of a shard. Only earlier versions refer to it, so its section lasts as long as a view or a load
 // may need to undo or repeat it.
 type version struct {
-	id cut.ID
 	// section leads to this version. It is nil in the first one.
 	section *section
 	next    atomic.Pointer[version]

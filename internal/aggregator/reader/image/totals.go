@@ -14,7 +14,6 @@ type columnSet [measureCount]column
 // period holds the running totals of sums.PeriodDays days. They restart in each period, so that they stay narrow, and a
 // late return changes few of them.
 type period struct {
-	first cell.Day
 	// before has the sums of all earlier days, and through those of the period up to and including each day.
 	before  columnSet
 	through [sums.PeriodDays]columnSet
@@ -22,8 +21,14 @@ type period struct {
 
 func getPeriodStart(day cell.Day) cell.Day { return day - day%sums.PeriodDays }
 
+// periodEntry has the first day of a period, so that a search reads no period.
+type periodEntry struct {
+	first cell.Day
+	*period
+}
+
 // runningTotals ascends. A period without cells may be absent.
-type runningTotals []*period
+type runningTotals []periodEntry
 
 // findPeriod returns the index of the last period that starts on or before day, or -1.
 func (t runningTotals) findPeriod(day cell.Day) int {
@@ -32,12 +37,14 @@ func (t runningTotals) findPeriod(day cell.Day) int {
 			return index
 		}
 	}
-	next, _ := slices.BinarySearchFunc(t, day+1, func(p *period, day cell.Day) int { return cmp.Compare(p.first, day) })
+	next, _ := slices.BinarySearchFunc(t, day+1, func(p periodEntry, day cell.Day) int {
+		return cmp.Compare(p.first, day)
+	})
 	return next - 1
 }
 
 // insertPeriod inserts p at index, and sets its sums of the earlier days.
-func (t *runningTotals) insertPeriod(index int, p *period, storeCount int) {
+func (t *runningTotals) insertPeriod(index int, p periodEntry, storeCount int) {
 	values := make([]int64, storeCount)
 	for measure := 0; measure < measureCount && index > 0; measure++ {
 		clear(values)
@@ -53,7 +60,7 @@ func (t *runningTotals) addChange(c *change, storeCount int) {
 	index := t.findPeriod(c.day)
 	if index < 0 || (*t)[index].first != getPeriodStart(c.day) {
 		index++
-		t.insertPeriod(index, &period{first: getPeriodStart(c.day)}, storeCount)
+		t.insertPeriod(index, periodEntry{getPeriodStart(c.day), &period{}}, storeCount)
 	}
 	p := (*t)[index]
 	for position := c.day - p.first; position < sums.PeriodDays; position++ {
