@@ -203,7 +203,8 @@ func TestCohortsEqualTheOwners(t *testing.T) {
 					queryCount, ownerCount = queryCount+len(queries), ownerCount+g.checkPage(nodeIndex, queries, onPin)
 				}
 			}
-			if t.Logf("owners have served %d of %d queries", ownerCount, queryCount); 5*ownerCount > 4*queryCount {
+			t.Logf("owners have served %d of %d queries", ownerCount, queryCount)
+			if 5*ownerCount > 4*queryCount {
 				t.Error("the cohorts have served less than a fifth")
 			}
 		})

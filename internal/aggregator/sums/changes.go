@@ -139,7 +139,8 @@ func (f *changeFinder) readLog() {
 	f.kept = make(Bitmap, len(f.newer.stores)).setDifference(oldStores, f.older.stores)
 	f.kept.setDifference(f.newer.stores, f.kept)
 	for entry := f.older.log; entry != f.newer.log; f.log = append(f.log, entry) {
-		if entry = entry.next.Load(); entry != nil && !entry.isIncomplete {
+		entry = entry.next.Load()
+		if entry != nil && !entry.isIncomplete {
 			continue
 		}
 		if f.older.Schema.Columns.Fingerprint != f.newer.Schema.Columns.Fingerprint { // Cells may have changed columns.
@@ -203,7 +204,8 @@ func (f *changeFinder) findFirstChangedDay() cell.Day {
 func (f *changeFinder) findOffsetChanges(offset cell.Day) {
 	f.sources, f.changedWeeks = ListSources(offset), map[cell.Day]Bitmap{}
 	for _, side := range [...]*pairedState{&f.older, &f.newer} {
-		if side.comparison, f.err = side.Compare(f.days, offset); f.err != nil {
+		side.comparison, f.err = side.Compare(f.days, offset)
+		if f.err != nil {
 			return
 		}
 	}
@@ -381,7 +383,8 @@ func (f *changeFinder) appendCounts(change Change, stores Bitmap, sides ...*pair
 	}
 	readDifference(NoAxis)
 	f.appendLane(change, block.BreakdownSlot, 1)
-	if change.IsOnlyHourly = f.scope.IsHourly(f.offsetIndex, change.Day); change.IsOnlyHourly {
+	change.IsOnlyHourly = f.scope.IsHourly(f.offsetIndex, change.Day)
+	if change.IsOnlyHourly {
 		readDifference(BySlot)
 		for slot := range SlotCount {
 			f.appendLane(change, slot, 1)

@@ -36,7 +36,8 @@ func (f *fixture) subtractDay(output *Vector, s State, key *Change, columns *Col
 	source.Sign = -sign
 	if !key.Source.IsWeekly {
 		f.addSource(output, s.Snapshot, source, stores, columns, axis)
-	} else if source.Days = week; testScope.GetWeekStart(key.Day) == key.Day && o.Days.Contains(week.Last) {
+	} else if testScope.GetWeekStart(key.Day) == key.Day && o.Days.Contains(week.Last) {
+		source.Days = week
 		r := NewReader(f.Context().Err)
 		defer r.Close()
 		r.Snapshot = s.Snapshot
@@ -180,7 +181,8 @@ func TestOnlyRecentChangesOfClosedStoresAffectTheChainTime(t *testing.T) {
 		f.publish(test.store, cells, proto.CloneOf(f.summaries[test.store]))
 		newer := State{Snapshot: f.advance()}
 		changes, err := FindChanges(older, newer, &scope, make([]int32, len(f.cells)))
-		if f.requireSuccess(err); changes.AffectsChainTime != test.isAffected {
+		f.requireSuccess(err)
+		if changes.AffectsChainTime != test.isAffected {
 			t.Errorf("%+v: AffectsChainTime is %t", test, changes.AffectsChainTime)
 		}
 		older = newer

@@ -119,7 +119,8 @@ func getLanePositions(axis Axis) *lanePositions {
 
 // PackSum returns the sum of terms, which have one shape. It shares no memory with them, and reorders them.
 func (p *Packer) PackSum(terms []Packed) Packed {
-	switch terms = slices.DeleteFunc(terms, func(term Packed) bool { return term.pages.data == nil }); len(terms) {
+	terms = slices.DeleteFunc(terms, func(term Packed) bool { return term.pages.data == nil })
+	switch len(terms) {
 	case 0:
 		return Packed{}
 	case 1:

@@ -42,13 +42,15 @@ type build struct {
 func (p *Part) ServeLoad(ctx context.Context, cuts []*reader.OwnedCut, request []byte) ([]byte, error) {
 	d := &decoder{data: request}
 	kind := d.readIndex(layersRequest + 1)
-	if d.requireValid(len(cuts) > 0); kind == probeRequest || d.err != nil {
+	d.requireValid(len(cuts) > 0)
+	if kind == probeRequest || d.err != nil {
 		return appendUints(nil, convertToInt(p.options.HasShardSums())), d.finish()
 	}
 	states := make([]*shardState, len(cuts))
 	for index, owned := range cuts {
 		var err error
-		if states[index], err = newShardState(owned); err != nil {
+		states[index], err = newShardState(owned)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -62,7 +64,8 @@ func (p *Part) ServeLoad(ctx context.Context, cuts []*reader.OwnedCut, request [
 // whose cuts differ therefore share one build.
 func (p *Part) serveSums(ctx context.Context, states []*shardState, d *decoder) (reply []byte, _ error) {
 	today, digest, isUrgent := d.readDay(), d.readUint(), d.readUint() == uint64(budget.Interactive)
-	if d.requireValid(0 <= today && today < cell.MaxDay); d.finish() != nil {
+	d.requireValid(0 <= today && today < cell.MaxDay)
+	if d.finish() != nil {
 		return nil, d.err
 	}
 	c, s := states[0].catalog, newShape(states[0].catalog, today)
@@ -256,7 +259,8 @@ func (b *builder) buildSums(s *shape, source *sourceShape, cohort int, inputs []
 	for index := len(source.bounds) - 2; index >= 0; index-- {
 		days := cell.DayRange{First: source.bounds[index], Last: source.bounds[index+1] - 1}
 		hasSums := r.hasSums(days)
-		if encoded = appendUints(encoded, convertToInt(hasSums)); hasSums {
+		encoded = appendUints(encoded, convertToInt(hasSums))
+		if hasSums {
 			r.addSums(&b.totals, days, columns, sums.NoAxis)
 			appendPacked(b.PackRow(&b.totals, columns))
 		}

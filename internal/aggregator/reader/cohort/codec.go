@@ -52,7 +52,8 @@ func (d *decoder) readInt() int64 {
 // readIndex reads a number below end.
 func (d *decoder) readIndex(end int) int {
 	value := d.readUint()
-	if d.requireValid(value < uint64(end)); d.err != nil {
+	d.requireValid(value < uint64(end))
+	if d.err != nil {
 		return 0
 	}
 	return int(value)
@@ -65,7 +66,8 @@ func (d *decoder) readBool() bool { return d.readIndex(2) == 1 }
 
 func (d *decoder) readBytes() []byte {
 	size := d.readCount()
-	if d.requireValid(size <= len(d.data)); d.err != nil {
+	d.requireValid(size <= len(d.data))
+	if d.err != nil {
 		return nil
 	}
 	result := d.data[:size:size]
@@ -75,7 +77,8 @@ func (d *decoder) readBytes() []byte {
 
 func (d *decoder) readDay() cell.Day {
 	value := d.readInt()
-	if d.requireValid(-maxEncodedDay <= value && value <= maxEncodedDay); d.err != nil {
+	d.requireValid(-maxEncodedDay <= value && value <= maxEncodedDay)
+	if d.err != nil {
 		return 0
 	}
 	return cell.Day(value)

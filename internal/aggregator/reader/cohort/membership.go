@@ -175,7 +175,8 @@ func (m *membership) divideSelection(
 		}
 	}
 	for position, counts := range storeCounts {
-		if sets[position].cohorts = m.coverClasses(counts); sets[position].cohorts == nil {
+		sets[position].cohorts = m.coverClasses(counts)
+		if sets[position].cohorts == nil {
 			return nil
 		}
 	}

@@ -44,7 +44,8 @@ func newShardState(owned *reader.OwnedCut) (*shardState, error) {
 			times = append(times, summary.ReleasedThrough)
 		}
 	}
-	if slices.Sort(times); len(times) > 0 {
+	slices.Sort(times)
+	if len(times) > 0 {
 		s.time = min(max(times[len(times)/2], 0), int64(cell.MaxDay)*cell.SecondsPerDay)
 	}
 	s.Snapshot = owned.Sums.CopyWithRetention(s.time + sums.RetentionClockMargin)

@@ -138,7 +138,8 @@ func (d *decoder) readColumns(row *sums.RowChange, columnCount int) {
 	column := 0
 	for range d.readCount() {
 		column += d.readIndex(columnCount - column)
-		if d.requireValid(len(d.data) > 0); d.err != nil {
+		d.requireValid(len(d.data) > 0)
+		if d.err != nil {
 			return
 		}
 		var values block.Values
@@ -168,12 +169,14 @@ func decodeSection(shard chain.ShardCode, data []byte) (_ *section, byteCount in
 	for range d.readCount() {
 		s.classes = append(s.classes, d.readStores())
 	}
-	if d.requireValid(len(d.data) >= 8 && len(s.digests) > 0); d.err != nil {
+	d.requireValid(len(d.data) >= 8 && len(s.digests) > 0)
+	if d.err != nil {
 		return nil, 0, d.err
 	}
 	counts := binary.LittleEndian.Uint64(d.data)
 	d.data = d.data[8:]
-	if d.requireValid(8*(counts>>32)+2*uint64(uint32(counts)) <= uint64(len(d.data))); d.err != nil {
+	d.requireValid(8*(counts>>32)+2*uint64(uint32(counts)) <= uint64(len(d.data)))
+	if d.err != nil {
 		return nil, 0, d.err
 	}
 	changes, rows := make([]change, counts>>32), make(sums.RowChange, 0, uint32(counts))
