@@ -12,12 +12,13 @@ Figures with bounds keep the rule of 2%, apart from the heat map's hours. No cha
 
 | First view of the demo, on a Sunday afternoon | ≈ | ≥ |
 |---|---|---|
+| Before, on the earlier demo | 118 | 215 |
 | With *Show details*, which has the earlier rules and two more cards | 123 | 231 |
 | The rule for the heat map's hours alone | 123 | 0 |
 | All rules | 27 | 0 |
 
 Of the 27, 7 are on returns, which an open day holds back. The other 20 are on the four smallest departments, since the folded 49,858 exceeds a tenth of each. *Today* has 58, and last week against last year has none.
-The Sales card has 2 numbers. On a phone, the first figure is 259 px from the top: the cards precede the banner unless it names a problem, and four controls are behind *Options*.
+The Sales card has 2 numbers in place of 5. On a phone, the first figure is 259 px from the top in place of 539: the cards precede the banner unless it names a problem, and four controls are behind *Options*.
 
 | Rejected, by reasoning | Why |
 |---|---|

@@ -29,7 +29,15 @@ The panel requests nothing until it is opened. Units and unit price add columns 
 - A price rise of 25% in the third most popular category puts it first of 500, with price as its largest part.
 - A loss of 30% of one region's baskets puts that region and its two stores first. Baskets has -102,672 of -114,611, which is 14.9% of the earlier week against the planted 15%.
 
-On the demo, the endpoint takes 2.5 ms and the command 31 ms. With 2,400 stores, the Go client takes 16 to 19 ms (medians, two cores of a loaded machine for all processes).
+Three aggregators and the client shared two cores of a loaded machine. `go test ./test/analyst -run xxx -bench Explanation -benchtime 30x`, and `-preset large`, give the last two rows.
+
+| Stores | Interface | Median, ms | Slowest, ms |
+|---|---|---|---|
+| 12, the demo | curl; the command (mean of 20) | 2.5; 31 | 3.2 |
+| 2,400 | Go client: yesterday; 7 days | 19; 16 | 54; 97 |
+| 24,000 | The same | 89; 112 | 495; 154 |
+
+The large chain was not profiled. The batch has a row for each store, and the reply a version for each, so look there first.
 
 ## Wrong guesses, and what remains
 
