@@ -129,7 +129,10 @@ func (r *batchRun) gatherFromOwners(ctx context.Context, jobs []job, indexes []i
 	r.hedgeLimiter.CountRequest()
 	gathered := x.gatherShards(ctx, shards, nil)
 	r.timing.Queue += gathered.queueTime
-	if err := errors.Join(ctx.Err(), r.checkGathered(gathered)); err != nil {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err := r.checkGathered(gathered); err != nil {
 		return err
 	}
 	for position, gatheredSums := range gathered.sums {

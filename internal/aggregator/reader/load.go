@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// LoadFormat is the first byte of a request for HandleLoad. It is far from the format versions of sub-queries.
-	LoadFormat = 0xc2
+	// LoadFormat is the first byte of a request for HandleLoad. Sub-queries, the change feed and the
+	// exchange of expired days share the call, and have others.
+	LoadFormat = 0xc3
 	// A reply travels in chunks, so that it does not hold up the sub-queries on its connection.
 	loadChunkBytes = 1 << 20
 	// maxLoadBytes bounds one reply. A replica starts no load while it holds maxHeldBytes of replies, or has
