@@ -16,9 +16,6 @@ import (
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 )
 
-// directoryRefreshInterval bounds the time for which replies repeat the store ids after an edit of the catalog.
-const directoryRefreshInterval = time.Second
-
 // receivedPage is a page's reply. It is decoded after the window, since that takes several times the CPU time of the
 // request.
 type receivedPage struct {
@@ -34,33 +31,6 @@ type receivedPage struct {
 	encoded *client.EncodedBatch
 	answer  *check.Answer
 	refusal error
-}
-
-// refreshDirectories makes both clients learn the store ids, which they cannot from a reply that they do not decode.
-func (s *sender) refreshDirectories(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-	defer cancel()
-	for _, analyst := range []*client.Analyst{s.analyst, s.newAnalyst} {
-		if _, err := analyst.QueryBatch(ctx, s.directoryQuery, nil); err != nil {
-			return fmt.Errorf("read the store ids: %w", err)
-		}
-	}
-	return nil
-}
-
-// learnVersionLists gives analyst, and not newAnalyst, each aggregator's current version list, which its later requests
-// name. The client takes idle nodes in turn, so a few rounds reach all of them.
-func (d *Driver) learnVersionLists(ctx context.Context) error {
-	const roundCount = 4
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
-	defer cancel()
-	chainQuery := []client.Query{d.Model.BuildReferenceQuery(workload.Probe, 0).Query}
-	for range roundCount * len(d.Model.Catalog.Aggregators) {
-		if _, err := d.sender.analyst.QueryBatch(ctx, chainQuery, nil); err != nil && !isOverloaded(err) {
-			return fmt.Errorf("read the version lists: %w", err)
-		}
-	}
-	return nil
 }
 
 func (s *sender) fetchPage(ctx context.Context, query *workload.Query, isChecked bool) (_ *receivedPage, err error) {
@@ -145,10 +115,13 @@ func (s *sender) decodeSamples() {
 	}
 }
 
+// queriesPerPage is the mean of the mixes of pages.
+const queriesPerPage = 6.5
+
 // prefaultHeap touches the memory that the replies of a window will take, and leaves it to the next collection. On a
 // virtual machine, page faults otherwise take a third of a request's CPU time.
 func prefaultHeap(options *Options) {
-	const queriesPerPage, bytesPerStore, chunkBytes, maxBytes = 6.5, 3.5, 64 << 20, 12 << 30
+	const bytesPerStore, chunkBytes, maxBytes = 3.5, 64 << 20, 12 << 30
 	if options.Mix == workload.QueryMix || options.Mix == workload.ManagerMix || scenarios[options.Scenario].hasViewers {
 		return // Most of their replies are not kept.
 	}
