@@ -42,6 +42,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [A page's path in the large storm](decisions/page-path.md)
 - [Where the storm spends its time](decisions/where-the-storm-spends-its-time.md)
 - [The corrected storm benchmark, and where 0.6.0 spends its time on it](decisions/corrected-benchmark.md)
+- [A Monday morning and four bursts in the storm benchmark](decisions/scenarios.md)
 - [Figures before the corrected benchmark](decisions/figures-before-the-corrected-benchmark.md)
 - [Folding without the ingest lock, in bounded time](decisions/folding-off-the-lock.md)
 - [The collapse of an overloaded node without spare processors](decisions/hedge-collapse.md)

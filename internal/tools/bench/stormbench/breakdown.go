@@ -60,6 +60,11 @@ func (r *Report) addBreakdown(samples []sample, duration time.Duration) {
 		}
 	}
 	r.MeanPageBytes /= max(len(pages), 1)
+	newPages := filterSamples(pages, func(timing sample) bool { return timing.IsFromNewClient && !timing.isUnchanged })
+	for _, page := range newPages {
+		r.NewClientPageBytes += page.bodyBytes
+	}
+	r.NewClientPageBytes /= max(len(newPages), 1)
 }
 
 func compareSlowestFirst(a, b sample) int { return cmp.Compare(b.latency, a.latency) }

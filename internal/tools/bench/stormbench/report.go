@@ -25,19 +25,20 @@ type Report struct {
 	Local   *LocalReport  `json:"local,omitempty"`
 	Rename  *RenameReport `json:"rename,omitempty"`
 
-	HistoryCells   int64   `json:"history_cells"`
-	CellsPerDay    int64   `json:"cells_per_day"`
-	OfflineCells   int64   `json:"offline_cells"`
-	BurstCells     int64   `json:"burst_cells"`
-	StormBytes     int64   `json:"storm_bytes"`
-	WindowSeconds  float64 `json:"window_s"`
-	RequestCount   uint64  `json:"request_count"`
-	PageRate       float64 `json:"page_rate"`
-	MeanPageBytes  int     `json:"mean_page_bytes"`
-	PageCPUMs      float64 `json:"page_cpu_ms"`
-	RefusalP99Ms   float64 `json:"refusal_p99_ms"`
-	GeneratorCores float64 `json:"generator_cores"`
-	SendDelayP99Ms float64 `json:"send_delay_p99_ms"`
+	HistoryCells       int64   `json:"history_cells"`
+	CellsPerDay        int64   `json:"cells_per_day"`
+	OfflineCells       int64   `json:"offline_cells"`
+	BurstCells         int64   `json:"burst_cells"`
+	StormBytes         int64   `json:"storm_bytes"`
+	WindowSeconds      float64 `json:"window_s"`
+	RequestCount       uint64  `json:"request_count"`
+	PageRate           float64 `json:"page_rate"`
+	MeanPageBytes      int     `json:"mean_page_bytes"`
+	NewClientPageBytes int     `json:"new_client_page_bytes"`
+	PageCPUMs          float64 `json:"page_cpu_ms"`
+	RefusalP99Ms       float64 `json:"refusal_p99_ms"`
+	GeneratorCores     float64 `json:"generator_cores"`
+	SendDelayP99Ms     float64 `json:"send_delay_p99_ms"`
 
 	Queries        map[workload.Kind]Latencies `json:"queries"`
 	NewClientPages Latencies                   `json:"new_client_pages"`

@@ -90,6 +90,18 @@ func TestExploreMix(t *testing.T) {
 	checkReport(t, options, report)
 }
 
+// The dashboard's mix can order a full leaderboard by a measure that the oracle does not predict.
+func TestDashboardMix(t *testing.T) {
+	t.Parallel()
+	options, local := buildTestOptions(t)
+	options.Mix, options.Rate = workload.DashboardMix, 300
+	report, err := RunLocal(t.Context(), options, local)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkReport(t, options, report)
+}
+
 func TestManagerMixPollsWithEntityTags(t *testing.T) {
 	t.Parallel()
 	options, local := buildTestOptions(t)

@@ -191,8 +191,8 @@ func (e *evaluation) compareRowSet(actual *table) error {
 			continue
 		}
 		if e.query.Limit > 0 && len(actual.keys) == e.query.Limit {
-			if valueColumn != orderColumn && !e.hasExactBounds(key) {
-				continue // The oracle does not predict the bound that ranks this row.
+			if column == nil || valueColumn != orderColumn && !e.hasExactBounds(key) {
+				continue // The oracle does not predict the measure or the bound that ranks this row.
 			}
 			value := e.predictValue(column, key)
 			if value.mayBeNull || max(toRank(value.low), toRank(value.high)) >= lastRank {
