@@ -3,7 +3,7 @@
 ## Problem
 
 The system was tuned to one storm: an hour's release and nine hours of backlog, under pages that are never polled. Throwaway scripts had found refusals in a day close, a recall, a week's backlog and a rolling restart, but they checked few answers and ran at a quarter of the size.
-The generator had also never offered more than 1,200 pages a second to real nodes, against a goal of 5,000.
+The generator had also never offered more than about 1,500 pages a second to real nodes, against a goal of 5,000.
 
 ## Choices
 
@@ -16,7 +16,7 @@ The generator had also never offered more than 1,200 pages a second to real node
 | The rule of 0.6.0 for weeks | The oracle accepts both rules for another build, and only today's for its own. | Detection: the nodes of a build without a tag report no version. |
 | Districts | Lists of 8 to 15 stores. | An attribute, which changes the chain file and so the sums. |
 | Time to full speed | From outside: no pending sums, and 15 pages at 1.5 times their earlier median. It works for 0.6.0, and for nodes that an operator restarts. | `/readyz`, which 0.6.0 passes long before. |
-| The change feed | It reads from the start of the history. | A feed that has caught up: the first load of 2.4 million store-days would take hours at the measured 300 a second. |
+| The change feed | It reads from the start of the history. | A feed that has caught up: it would first have to read 2.4 million store-days in every run. |
 
 Two of these make a close harder than a real one. The chain's date changes during the storm, and not six hours before it. And for a moment, the first stores are five hours ahead of the median, which counts as a wrong clock. **We have not separated either cost.**
 
@@ -43,7 +43,7 @@ The nodes are those of 8e130669, before reads by cuts: six of 4 cores, on one id
 The limit is an estimate: 0.6 µs a cell, from 170 µs for a backlog of 280 cells on three replicas, and at least 40 µs a release, on the surviving cores. It leaves out the sums and the pages.
 The shares below are from one node's profile of the storm's first 5 s. A sample can be in several.
 
-- **The nodes compute in every burst,** on 3 to 4 of their 4 cores, and evenly. The tail after the 90% is 9% to 20% of the drain. So each needs less work.
+- **The nodes compute in every burst,** on 2.7 to 3.9 of their 4 cores, and evenly. The tail after the 90% is 6% to 20% of the drain. So each needs less work.
 - **Day close:** 28% is in `Group.NewView`, nearly all in finding the changes since the group's sums, and 16% in ingest. Of the 65 slowest pages, 53 were sent in the first 2 s.
 - **Recall:** 19% is in `applyMoves`, and 19% in ingest.
 - **Rolling restart:** none is refused, but a node takes **37, 32, 29, 30, 27 and 28 s** to full speed (target 10). All but 0.3 to 4.4 s of that is before `/readyz`. The whole takes 3 minutes, and the nodes shed 5,215 handshakes.
@@ -51,7 +51,7 @@ The shares below are from one node's profile of the storm's first 5 s. A sample 
 
 ### The Monday morning
 
-Before the storm, 3,275 requests a second take 4.4 ms of CPU time each, or 2.3 cores of each node. Once a zone is killed, the other four nodes need 3.5 cores each for that alone. Then the storm changes every open page, so polls that were a 304 become scans.
+Before the storm, 3,275 requests a second take 4.4 ms of CPU time each, or 2.3 cores of each node. Once a zone is killed, the other four nodes need 3.4 cores each for that alone. Then the storm changes every open page, so polls that were a 304 become scans.
 
 | Role | Requests | Refused |
 |---|---|---|
@@ -63,8 +63,8 @@ Before the storm, 3,275 requests a second take 4.4 ms of CPU time each, or 2.3 c
 | Custom ranges of over a quarter | 11,329 | 90% |
 
 - **It does not recover.** A minute after the drain, over half of the dashboards had no current answer. A refused page is requested again in 5 s, and still needs its scan.
-- 73% of the profile is in work for queries: 35% in `Scanner.addCells` and 28% in `scanLaterDays`, which read cells and not sums.
-- Admission treats all pages alike, so one store's pages are refused as often as two years of the chain.
+- Half of the profile is in scans: 35% in `Scanner.addCells` and 28% in `scanLaterDays`, which read cells and not sums.
+- One store's pages are refused as often as two years of the chain.
 - Most extracts and pages of the feed were refused too. The slowest extract took 42 s.
 - The host withheld 444 core-seconds during this run's 548 s, which is 2.5%.
 
