@@ -49,6 +49,18 @@ func (g *generator) drawQueryWithoutProducts() *model.Query {
 	}
 }
 
+// compareWithOwners compares the first node's answer with the one that it gives without its Parts.
+func (g *generator) compareWithOwners(query *model.Query) {
+	describeAnswer := func() string {
+		result := g.execute(0, query)
+		return fmt.Sprint(formatRows(result), formatTotals(result), result.Coverage)
+	}
+	actual, parts := describeAnswer(), g.nodes[0].parts
+	g.nodes[0].parts = nil
+	assertEqual(g.t, actual, describeAnswer())
+	g.nodes[0].parts = parts
+}
+
 func TestStoreImageMatchesReference(t *testing.T) {
 	t.Parallel()
 	for seed := range *seedCount {
@@ -60,6 +72,14 @@ func TestStoreImageMatchesReference(t *testing.T) {
 			g.maintainParts()
 			const roundCount, queryCount = 5, 16
 			servedCount := 0
+			// Each keeps its index of left-out stores through the rounds.
+			var repeated []*model.Query
+			for len(repeated) < 6 {
+				if query := g.drawQuery(); query.CompareDays != 0 {
+					query.GroupBy = nil
+					repeated = append(repeated, query)
+				}
+			}
 			for round := range roundCount {
 				g.waitForImage()
 				count := g.countReaderQueries()
@@ -67,6 +87,9 @@ func TestStoreImageMatchesReference(t *testing.T) {
 					g.checkQuery(g.drawQueryWithoutProducts())
 				}
 				servedCount += g.countReaderQueries() - count
+				for _, query := range repeated {
+					g.compareWithOwners(query)
+				}
 				g.publishChanges(round == 1)
 				if round == 2 {
 					g.changeCatalog(func(c *chain.Catalog) {

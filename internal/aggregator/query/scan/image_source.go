@@ -2,6 +2,7 @@ package scan
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/reader/image"
@@ -14,8 +15,8 @@ type imageShard struct {
 	image.Shard
 	// stores has the selected ones that are available.
 	stores *layout.ShardSelection
-	// comparisons has those that the scan has used.
-	comparisons [2]*sums.Comparison
+	// comparisons is aligned with Plan.offsets, and is nil for those that the scan has not used.
+	comparisons [maxComparisons]*sums.Comparison
 }
 
 // imagePart is some stores of a shard.
@@ -34,21 +35,28 @@ type imageSource struct {
 	reader *sums.Reader
 }
 
-// getComparison returns ErrDeclined if the replicas may lack the hours of a pair, and so leave it out.
-func (s *imageSource) getComparison(shard *imageShard, offset cell.Day) (*sums.Comparison, error) {
-	index := 0
-	for ; index < len(shard.comparisons) && shard.comparisons[index] != nil; index++ {
-		if shard.comparisons[index].Offset == offset {
-			return shard.comparisons[index], nil
-		}
-	}
-	c := shard.Compare(s.days, offset, s.plan.Spec.ChainTime, s.plan.Spec.OverdueThrough)
-	mayHaveExpired := cell.DayRange{First: s.days.First, Last: min(s.days.Last, shard.FirstHourlyDay-1+offset)}
-	if c.HasUnfinishedPairs(mayHaveExpired) {
+// maxImageComparedDays bounds the time and the memory of a comparison.
+const maxImageComparedDays = 800
+
+// compareImage returns a comparison of days at the times of p. It returns ErrDeclined if that is too long, or if the
+// replicas may lack the hours of a pair, and so leave it out.
+func compareImage(shard *image.Shard, p *Plan, days cell.DayRange, offset cell.Day) (*sums.Comparison, error) {
+	if days.CountDays() > maxImageComparedDays {
 		return nil, ErrDeclined
 	}
-	shard.comparisons[index%len(shard.comparisons)] = c
+	c := shard.Compare(days, offset, p.Spec.ChainTime, p.Spec.OverdueThrough)
+	if c.HasUnfinishedPairs(cell.DayRange{First: days.First, Last: min(days.Last, shard.FirstHourlyDay-1+offset)}) {
+		return nil, ErrDeclined
+	}
 	return c, nil
+}
+
+func (s *imageSource) getComparison(shard *imageShard, offset cell.Day) (_ *sums.Comparison, err error) {
+	index := max(0, slices.Index(s.plan.offsets, offset))
+	if c := shard.comparisons[index]; c == nil || c.Offset != offset {
+		shard.comparisons[index], err = compareImage(&shard.Shard, s.plan, s.days, offset)
+	}
+	return shard.comparisons[index], err
 }
 
 // AddSums implements Source.

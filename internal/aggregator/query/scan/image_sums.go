@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/reader/image"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
@@ -15,8 +14,6 @@ const (
 	// maxImageLanes bounds the lanes that a scan of the image reads of single stores, unless it is a ranking. Each takes
 	// about 100 ns. Owners divide larger scans into tasks, and have sums of classes.
 	maxImageLanes = 30_000
-	// maxImageComparedDays bounds the time and the memory of a comparison.
-	maxImageComparedDays = 800
 )
 
 // ImageSums is the ReaderSums of the store image. It serves the plans without products.
@@ -42,13 +39,13 @@ func (m ImageSums) openSource(p *Plan, input *ReaderInput) *imageSource {
 		s.shards = append(s.shards, imageShard{Shard: shard, stores: stores})
 		s.days = cell.DayRange{First: min(s.days.First, shard.Days.First), Last: max(s.days.Last, shard.Days.Last)}
 	}
-	s.days.Last += cell.Day(max(p.Spec.CompareDays, p.Spec.AlsoCompareDays))
-	s.days = cell.DayRange{First: max(s.days.First, p.First), Last: min(s.days.Last, p.Last)}
-	if len(p.offsets) > 0 && s.days.CountDays() > maxImageComparedDays {
-		s.release()
-		return nil
-	}
+	s.days = p.clampDays(s.days, cell.Day(max(p.Spec.CompareDays, p.Spec.AlsoCompareDays)))
 	return s
+}
+
+// clampDays returns the days of the range that are among cellDays, or are compared with those by up to offset.
+func (p *Plan) clampDays(cellDays cell.DayRange, offset cell.Day) cell.DayRange {
+	return cell.DayRange{First: max(cellDays.First, p.First), Last: min(cellDays.Last+offset, p.Last)}
 }
 
 func (s *imageSource) release() {
@@ -160,29 +157,4 @@ func (s *imageSource) scanRanking(scanner *Scanner, r *ranking, input *ReaderInp
 		s.parts = append(s.parts, imagePart{&s.shards[index], s.shards[index].stores.All})
 	}
 	return scanner.scanTotal(s, s.days)
-}
-
-// AddLeftOutStores implements ReaderSums.
-func (m ImageSums) AddLeftOutStores(p *Plan, input *ReaderInput, leftOut *[2]model.LeftOutStores) bool {
-	s := m.openSource(p, input)
-	if s == nil {
-		return false
-	}
-	defer s.release()
-	var found [2]model.LeftOutStores
-	dueBefore := p.FindFirstDayNotDue()
-	for position := 0; position < len(s.shards) && s.days.First <= s.days.Last; position++ {
-		shard := &s.shards[position]
-		for index, offset := range p.offsets {
-			c, err := s.getComparison(shard, offset)
-			if err != nil {
-				return false
-			}
-			p.addLeftOutOfShard(&found[index], c, s.days, shard.stores, input.ReleasedThrough[shard.stores.Code], dueBefore)
-		}
-	}
-	for index := range found {
-		leftOut[index].AddAll(found[index])
-	}
-	return true
 }

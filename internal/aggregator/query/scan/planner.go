@@ -28,6 +28,8 @@ type Planner struct {
 	plans        memo.Cache[*Plan]
 	productPlans memo.Cache[productPlan]
 	columnPlans  memo.Cache[*columnPlan]
+	// leftOutIndexes is the exception: each follows the cuts of the requests that use it.
+	leftOutIndexes memo.Cache[*leftOutIndex]
 }
 
 // NewPlanner returns a Planner with empty caches.

@@ -18,8 +18,8 @@ type ReaderSums interface {
 	CanScanGroup(g *Group, input *ReaderInput) bool
 	// ScanGroup adds those sums to the tables of s, which are empty. After ErrDeclined the tables are discarded.
 	ScanGroup(s *Scanner, input *ReaderInput) error
-	// AddLeftOutStores is Plan.AddLeftOutStores for every shard of p, which has a comparison. If it returns false, it has
-	// not changed leftOut.
+	// AddLeftOutStores is Plan.AddLeftOutStores for every shard of p, which has a comparison. leftOut is empty, and stays
+	// so if it returns false.
 	AddLeftOutStores(p *Plan, input *ReaderInput, leftOut *[2]model.LeftOutStores) bool
 }
 

@@ -1,6 +1,8 @@
 package image
 
 import (
+	"math/bits"
+
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
@@ -23,6 +25,17 @@ var measureSources = [measureCount]struct {
 	{sums.AllProducts, cell.Units}, {sums.AllProducts, sums.FoldedSales},
 	{sums.AllProducts, cell.RefundCents}, {sums.AllProducts, cell.RefundUnits},
 	{sums.RefundsPaid, cell.RefundCents}, {sums.RefundsPaid, cell.RefundUnits},
+}
+
+// measureSet has a bit for each of some of the image's measures.
+type measureSet uint8
+
+const hourlyMeasures measureSet = 1<<hourlyMeasureCount - 1
+
+func (s measureSet) iterateMeasures(yield func(int) bool) {
+	for s != 0 && yield(bits.TrailingZeros8(uint8(s))) {
+		s &= s - 1
+	}
 }
 
 // Measures has those of a sums.Vector that the image can read.

@@ -28,11 +28,9 @@ type read struct {
 	source sums.Source
 	// shift is the distance from the days that are read to the later days of their pairs.
 	shift cell.Day
-	// outputs holds, by the image's measure, the sums from its index in the first lane on. measures lists those not nil.
+	// outputs holds, by the image's measure, the sums from its index in the first lane on. measures has those not nil.
 	outputs  [measureCount][]int64
-	measures []int
-	// hourlyCount is the number of those that rows have, which come first.
-	hourlyCount int
+	measures measureSet
 	// The distances in outputs between two stores, two days and two slots. Each is 0 unless the axis has it.
 	storeStride, dayStride, slotStride int
 	err                                error
@@ -43,18 +41,12 @@ type read struct {
 func (s *Shard) AddSums(
 	output *sums.Vector, source sums.Source, stores sums.Bitmap, columns *sums.ColumnList, axis sums.Axis,
 ) error {
-	var measures [measureCount]int
 	r := read{shardSums: s.sums, source: source}
-	count := 0
 	for measure, from := range &measureSources {
 		if index := columns.GetIndex(from.column); index >= 0 && output.Sums[from.measure] != nil {
-			r.outputs[measure], measures[count], count = output.Sums[from.measure][index:], measure, count+1
-		}
-		if measure < hourlyMeasureCount {
-			r.hourlyCount = count
+			r.outputs[measure], r.measures = output.Sums[from.measure][index:], r.measures|1<<measure
 		}
 	}
-	r.measures = measures[:count]
 	switch axis {
 	case sums.ByStore:
 		r.storeStride = columns.Width
@@ -118,14 +110,14 @@ func (r *read) findLane(first cell.Day, days cell.DayRange) cell.DayRange {
 }
 
 // addStores adds some measures of all cells of stores on laterDays, which have one lane.
-func (r *read) addStores(stores sums.Bitmap, laterDays cell.DayRange, measures []int, sign int64) {
+func (r *read) addStores(stores sums.Bitmap, laterDays cell.DayRange, measures measureSet, sign int64) {
 	// minDenseShare is the number of stores that the vector kernel adds in the time of one lookup.
 	const minDenseShare = 8
 	var buffer [4]term
 	terms, storeCount := r.totals.listTerms(&buffer, laterDays.Shift(-r.shift)), stores.Count()
 	// The kernel adds every store, so only the lanes that the read leaves undefined may be among the others.
 	isDense := r.storeStride == 1 && r.source.Kind == sums.Everything && storeCount*minDenseShare > r.storeCount
-	for _, measure := range measures {
+	for measure := range measures.iterateMeasures {
 		output := r.outputs[measure][r.getIndex(0, laterDays.First):]
 		for _, t := range terms {
 			switch c := &t.columns[measure]; {
@@ -141,11 +133,11 @@ func (r *read) addStores(stores sums.Bitmap, laterDays cell.DayRange, measures [
 }
 
 // addStore adds some measures of all cells of a store on laterDays, which have one lane, to the index of slot.
-func (r *read) addStore(store int, laterDays cell.DayRange, measures []int, slot int) {
+func (r *read) addStore(store int, laterDays cell.DayRange, measures measureSet, slot int) {
 	var buffer [4]term
 	terms := r.totals.listTerms(&buffer, laterDays.Shift(-r.shift))
 	index := r.getIndex(store, laterDays.First) + slot*r.slotStride
-	for _, measure := range measures {
+	for measure := range measures.iterateMeasures {
 		r.outputs[measure][index] += r.source.Sign * sumTerms(terms, measure, store)
 	}
 }
@@ -177,8 +169,8 @@ func (r *read) addSlots(stores sums.Bitmap, laterDay cell.Day, slots block.SlotS
 		return
 	}
 	laterDays, sign := cell.DayRange{First: laterDay, Last: laterDay}, r.source.Sign
-	hourly, paid := r.measures[:r.hourlyCount], r.measures[r.hourlyCount:]
-	if slots.Has(int(cell.NoSlot)) {
+	hourly, paid := r.measures&hourlyMeasures, r.measures&^hourlyMeasures
+	if paid != 0 && slots.Has(int(cell.NoSlot)) {
 		r.addStores(stores, laterDays, paid, sign)
 	}
 	if slots.Has(block.BreakdownSlot) { // It has no sums by itself.
@@ -187,8 +179,11 @@ func (r *read) addSlots(stores sums.Bitmap, laterDay cell.Day, slots block.SlotS
 	}
 	for store := range stores.IterateStores {
 		row, index := t.getRow(store), r.getIndex(store, laterDay)
-		for position := 0; position < len(hourly) && row.getSlots()&slots != 0; position++ {
-			r.outputs[hourly[position]][index] += sign * row.sumSlots(hourly[position], slots)
+		if row.getSlots()&slots == 0 {
+			continue
+		}
+		for measure := range hourly.iterateMeasures {
+			r.outputs[measure][index] += sign * row.sumSlots(measure, slots)
 		}
 	}
 }
@@ -201,10 +196,10 @@ func (r *read) addLanesOfSlots(stores sums.Bitmap, laterDay cell.Day) {
 	}
 	for store := range stores.IterateStores {
 		slots, index := r.source.Comparison.SelectSlots(r.source.Kind, laterDay, store), r.getIndex(store, laterDay)
-		for _, measure := range r.measures[:r.hourlyCount] {
+		for measure := range (r.measures & hourlyMeasures).iterateMeasures {
 			t.getRow(store).addSlots(r.outputs[measure][index:], r.slotStride, measure, slots, r.source.Sign)
 		}
-		if paid := r.measures[r.hourlyCount:]; len(paid) > 0 && slots.Has(int(cell.NoSlot)) {
+		if paid := r.measures &^ hourlyMeasures; paid != 0 && slots.Has(int(cell.NoSlot)) {
 			r.addStore(store, cell.DayRange{First: laterDay, Last: laterDay}, paid, int(cell.NoSlot))
 		}
 	}
