@@ -201,6 +201,7 @@ func BenchmarkPage(b *testing.B) {
 		schedule := c.model.NewSchedule(mix, benchmarkToday, 1)
 		var durations []time.Duration
 		var total time.Duration
+		ownerPageCount := 0
 		for b.Loop() {
 			beforePage(len(durations))
 			page := schedule.BuildDashboardQuery()
@@ -211,10 +212,14 @@ func BenchmarkPage(b *testing.B) {
 				return *benchmarkCohorts && (slices.Contains(q.GroupBy, "store") || len(q.Filter.Store) > 0)
 			})
 			var duration time.Duration
+			ownerCount := testutil.ToFloat64(c.nodes[0].metrics.ownerQueries)
 			pprof.Do(b.Context(), pprof.Labels("page", b.Name()), func(context.Context) {
 				duration = measureCPUTime(func() { c.executePage(page) })
 			})
 			durations, total = append(durations, duration), total+duration
+			if testutil.ToFloat64(c.nodes[0].metrics.ownerQueries) > ownerCount {
+				ownerPageCount++
+			}
 			if duration > *benchmarkSlowPage {
 				fmt.Println(duration, page.Describe())
 			}
@@ -223,6 +228,7 @@ func BenchmarkPage(b *testing.B) {
 		b.ReportMetric(float64(total)/float64(len(durations)), "ns/op")
 		b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "p50-ms")
 		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
+		b.ReportMetric(100*float64(ownerPageCount)/float64(len(durations)), "%-with-owners")
 	}
 	c.publishHours(0, 1, 1) // Most pages are read beside the changes of an hour.
 	c.sealCuts()
