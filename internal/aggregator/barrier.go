@@ -72,7 +72,7 @@ func (n *Node) listUnpublished(
 		states[shard] = slices.DeleteFunc(cut.ListDifferingStates(snapshot, states[shard]), func(s cut.StoreState) bool {
 			index, _ := slices.BinarySearch(snapshot.GetStoreCodes(), s.Store)
 			_, isIgnored := slices.BinarySearch(ignored, s.Store)
-			return isIgnored || crdt.GetHead(s.Summary).Less(crdt.GetHead(snapshot.GetSummary(index)))
+			return isIgnored || s.State.Less(crdt.GetHead(snapshot.GetSummary(index)))
 		})
 		for _, state := range states[shard] {
 			behind = append(behind, state.Store)

@@ -484,15 +484,19 @@ func (x *CutChanges) GetRemovedStores() []uint32 {
 }
 
 type CutStoreState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Store uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	// Only epoch, version, digest, history_id and final_retirement.
-	Summary       *Summary  `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
-	IsUnavailable bool      `protobuf:"varint,3,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
-	RestoreEpoch  uint64    `protobuf:"varint,4,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
-	Conflict      *DayRange `protobuf:"bytes,5,opt,name=conflict,proto3" json:"conflict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	IsUnavailable bool                   `protobuf:"varint,2,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	RestoreEpoch  uint64                 `protobuf:"varint,3,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
+	Conflict      *DayRange              `protobuf:"bytes,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// Those of the store's Summary.
+	Epoch           uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version         uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Digest          uint64 `protobuf:"fixed64,7,opt,name=digest,proto3" json:"digest,omitempty"`
+	HistoryId       uint64 `protobuf:"fixed64,8,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	FinalRetirement uint64 `protobuf:"varint,9,opt,name=final_retirement,json=finalRetirement,proto3" json:"final_retirement,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CutStoreState) Reset() {
@@ -532,13 +536,6 @@ func (x *CutStoreState) GetStore() uint32 {
 	return 0
 }
 
-func (x *CutStoreState) GetSummary() *Summary {
-	if x != nil {
-		return x.Summary
-	}
-	return nil
-}
-
 func (x *CutStoreState) GetIsUnavailable() bool {
 	if x != nil {
 		return x.IsUnavailable
@@ -558,6 +555,41 @@ func (x *CutStoreState) GetConflict() *DayRange {
 		return x.Conflict
 	}
 	return nil
+}
+
+func (x *CutStoreState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CutStoreState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CutStoreState) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *CutStoreState) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *CutStoreState) GetFinalRetirement() uint64 {
+	if x != nil {
+		return x.FinalRetirement
+	}
+	return 0
 }
 
 type CutFetch struct {
@@ -813,13 +845,18 @@ const file_cut_proto_rawDesc = "" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x122\n" +
 	"\x06stores\x18\x03 \x03(\v2\x1a.storesum.v1.CutStoreStateR\x06stores\x12%\n" +
-	"\x0eremoved_stores\x18\x04 \x03(\rR\rremovedStores\"\xd4\x01\n" +
+	"\x0eremoved_stores\x18\x04 \x03(\rR\rremovedStores\"\xb6\x02\n" +
 	"\rCutStoreState\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\rR\x05store\x12.\n" +
-	"\asummary\x18\x02 \x01(\v2\x14.storesum.v1.SummaryR\asummary\x12%\n" +
-	"\x0eis_unavailable\x18\x03 \x01(\bR\risUnavailable\x12#\n" +
-	"\rrestore_epoch\x18\x04 \x01(\x04R\frestoreEpoch\x121\n" +
-	"\bconflict\x18\x05 \x01(\v2\x15.storesum.v1.DayRangeR\bconflict\"\x95\x01\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
+	"\x0eis_unavailable\x18\x02 \x01(\bR\risUnavailable\x12#\n" +
+	"\rrestore_epoch\x18\x03 \x01(\x04R\frestoreEpoch\x121\n" +
+	"\bconflict\x18\x04 \x01(\v2\x15.storesum.v1.DayRangeR\bconflict\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06digest\x18\a \x01(\x06R\x06digest\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\b \x01(\x06R\thistoryId\x12)\n" +
+	"\x10final_retirement\x18\t \x01(\x04R\x0ffinalRetirement\"\x95\x01\n" +
 	"\bCutFetch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x04base\x18\x02 \x01(\v2\x12.storesum.v1.CutIdR\x04base\x12*\n" +
@@ -862,8 +899,7 @@ var file_cut_proto_goTypes = []any{
 	(*CutFetch)(nil),       // 7: storesum.v1.CutFetch
 	(*CutFrames)(nil),      // 8: storesum.v1.CutFrames
 	(*CutFrame)(nil),       // 9: storesum.v1.CutFrame
-	(*Summary)(nil),        // 10: storesum.v1.Summary
-	(*DayRange)(nil),       // 11: storesum.v1.DayRange
+	(*DayRange)(nil),       // 10: storesum.v1.DayRange
 }
 var file_cut_proto_depIdxs = []int32{
 	0,  // 0: storesum.v1.CutMessage.probe:type_name -> storesum.v1.CutId
@@ -880,17 +916,16 @@ var file_cut_proto_depIdxs = []int32{
 	0,  // 11: storesum.v1.CutStamp.covered:type_name -> storesum.v1.CutId
 	4,  // 12: storesum.v1.CutChanges.stamp:type_name -> storesum.v1.CutStamp
 	6,  // 13: storesum.v1.CutChanges.stores:type_name -> storesum.v1.CutStoreState
-	10, // 14: storesum.v1.CutStoreState.summary:type_name -> storesum.v1.Summary
-	11, // 15: storesum.v1.CutStoreState.conflict:type_name -> storesum.v1.DayRange
-	0,  // 16: storesum.v1.CutFetch.base:type_name -> storesum.v1.CutId
-	0,  // 17: storesum.v1.CutFetch.target:type_name -> storesum.v1.CutId
-	0,  // 18: storesum.v1.CutFrame.base:type_name -> storesum.v1.CutId
-	4,  // 19: storesum.v1.CutFrame.stamp:type_name -> storesum.v1.CutStamp
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 14: storesum.v1.CutStoreState.conflict:type_name -> storesum.v1.DayRange
+	0,  // 15: storesum.v1.CutFetch.base:type_name -> storesum.v1.CutId
+	0,  // 16: storesum.v1.CutFetch.target:type_name -> storesum.v1.CutId
+	0,  // 17: storesum.v1.CutFrame.base:type_name -> storesum.v1.CutId
+	4,  // 18: storesum.v1.CutFrame.stamp:type_name -> storesum.v1.CutStamp
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cut_proto_init() }

@@ -30,8 +30,8 @@ type ackWait struct {
 
 // hasState reports whether c has pushed or a successor of it. A cut from before a total loss can have a higher head.
 func (c *Cut) hasState(store chain.StoreCode, pushed *wire.Summary) bool {
-	held := c.GetStore(store).Summary
-	return !crdt.GetHead(held).Less(crdt.GetHead(pushed)) && held.GetHistoryId() == pushed.GetHistoryId()
+	held := c.GetStore(store).State
+	return !held.Less(crdt.GetHead(pushed)) && held.HistoryID == pushed.GetHistoryId()
 }
 
 // takeFinished removes the waits that confirmed or the time ends, and returns their calls.

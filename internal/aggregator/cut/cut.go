@@ -33,36 +33,41 @@ func (s *Stamp) Covers(id ID) bool {
 	return id == ID{} || s.ID.includes(id) || slices.ContainsFunc(s.Covered, func(c ID) bool { return c.includes(id) })
 }
 
-// StoreState is all that an answer takes from a store's replicas, apart from the cells.
+// StateID names one summary of a store, and is zero for none. It has no pointer, so that to compare two cuts reads only
+// their own memory.
+type StateID struct {
+	crdt.Head
+	Digest, HistoryID, FinalRetirement uint64
+}
+
+// GetStateID takes a summary, or nil.
+func GetStateID(summary *wire.Summary) StateID {
+	return StateID{crdt.GetHead(summary), summary.GetDigest(), summary.GetHistoryId(), summary.GetFinalRetirement()}
+}
+
+// isBefore reports whether a replica that has committed s has yet to commit other.
+func (s StateID) isBefore(other StateID) bool {
+	return s.Less(other.Head) || s.Head == other.Head && s.FinalRetirement < other.FinalRetirement
+}
+
+// StoreState is all that an answer takes from a store's replicas, apart from the summary and the cells.
 type StoreState struct {
 	Store chain.StoreCode
-	// Summary is nil for a store without a state. In a cut from another node, it has only the fields of isSameSummary.
-	Summary *wire.Summary
+	State StateID
 	// IsUnavailable means that the state is unknown. The other fields are then zero, and derived data has nothing of the
 	// store, so that all replicas compute the same frames for the cut.
 	IsUnavailable bool
 	// RestoreEpoch is the promised epoch if that can show a restore, or 0. The reader's catalog decides whether it does.
 	RestoreEpoch uint64
-	// Conflict has the dates of a fenced gateway that Summary has not adopted, or is nil.
+	// Conflict has the dates of a fenced gateway that the summary has not adopted, or is nil.
 	Conflict *cell.DayRange
 }
 
-// isSameSummary reports whether a and b, which may be nil, describe the same state.
-func isSameSummary(a, b *wire.Summary) bool {
-	return a == b || a != nil && b != nil && a.Epoch == b.Epoch && a.Version == b.Version && a.Digest == b.Digest &&
-		a.HistoryId == b.HistoryId && a.FinalRetirement == b.FinalRetirement
-}
-
 func (s StoreState) isEqual(other StoreState) bool {
-	return isSameSummary(s.Summary, other.Summary) && s.IsUnavailable == other.IsUnavailable &&
-		s.RestoreEpoch == other.RestoreEpoch && (s.Conflict == nil) == (other.Conflict == nil) &&
-		(s.Conflict == nil || *s.Conflict == *other.Conflict)
-}
-
-// isBehind reports whether a replica that has committed s has yet to commit the summary of other.
-func (s StoreState) isBehind(other StoreState) bool {
-	order := crdt.GetHead(s.Summary).Compare(crdt.GetHead(other.Summary))
-	return order < 0 || order == 0 && s.Summary.GetFinalRetirement() < other.Summary.GetFinalRetirement()
+	if s.Conflict != nil && other.Conflict != nil && *s.Conflict == *other.Conflict {
+		s.Conflict = other.Conflict
+	}
+	return s == other
 }
 
 // includes reports whether a cut with s makes one with other unnecessary.
@@ -70,13 +75,17 @@ func (s StoreState) includes(other StoreState) bool {
 	if other.IsUnavailable || s.IsUnavailable {
 		return other.IsUnavailable
 	}
-	if order := crdt.GetHead(s.Summary).Compare(crdt.GetHead(other.Summary)); order != 0 {
+	if order := s.State.Compare(other.State.Head); order != 0 {
 		return order > 0
 	}
 	hasConflict := other.Conflict == nil ||
 		s.Conflict != nil && s.Conflict.First <= other.Conflict.First && other.Conflict.Last <= s.Conflict.Last
-	return hasConflict && s.RestoreEpoch >= other.RestoreEpoch &&
-		s.Summary.GetFinalRetirement() >= other.Summary.GetFinalRetirement()
+	return hasConflict && s.RestoreEpoch >= other.RestoreEpoch && s.State.FinalRetirement >= other.State.FinalRetirement
+}
+
+// hasStateAt is the quick test for the stores that a cut leaves unchanged.
+func hasStateAt(states []StoreState, index int, state *StoreState) bool {
+	return index < len(states) && states[index] == *state
 }
 
 // findStore searches states, which are ascending, and first tries expectedIndex. Two lists of one shard differ only
@@ -118,8 +127,8 @@ func (c *Cut) findStore(code chain.StoreCode, expectedIndex int) StoreState {
 }
 
 func (c *Cut) includesStates(states []StoreState) bool {
-	for index, state := range states {
-		if held := c.findStore(state.Store, index); held != state && !held.includes(state) {
+	for index := range states {
+		if state := &states[index]; !hasStateAt(c.Stores, index, state) && !c.findStore(state.Store, index).includes(*state) {
 			return false
 		}
 	}

@@ -69,13 +69,14 @@ func decodeCut(shard chain.ShardCode, encoded *wire.CutChanges, previous ShardSt
 	if known := previous.findCut(stamp.ID); known != nil {
 		return known
 	}
-	base := previous.getBaseStates()
-	states := slices.DeleteFunc(slices.Clone(base), func(state StoreState) bool {
-		_, isRemoved := slices.BinarySearch(encoded.RemovedStores, state.Store)
-		return isRemoved
-	})
+	states := slices.Clone(previous.getBaseStates())
+	for _, code := range encoded.RemovedStores {
+		states = slices.DeleteFunc(states, func(state StoreState) bool { return state.Store == code })
+	}
 	for _, change := range encoded.Stores {
-		state := StoreState{change.Store, change.Summary, change.IsUnavailable, change.RestoreEpoch, nil}
+		head := crdt.Head{Epoch: change.Epoch, Version: change.Version}
+		id := StateID{head, change.Digest, change.HistoryId, change.FinalRetirement}
+		state := StoreState{change.Store, id, change.IsUnavailable, change.RestoreEpoch, nil}
 		if change.Conflict != nil {
 			state.Conflict = new(crdt.ToDayRange(change.Conflict))
 		}

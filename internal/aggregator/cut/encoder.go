@@ -99,27 +99,29 @@ func encodeCut(c *Cut, previous ShardStatus, isForReplica bool) *wire.CutChanges
 		return &wire.CutChanges{Stamp: &wire.CutStamp{Id: encodeID(c.ID)}}
 	}
 	encoded, base := &wire.CutChanges{Stamp: encodeStamp(&c.Stamp), IsComplete: c.IsComplete}, previous.getBaseStates()
-	for index, state := range c.Stores {
-		if before, isFound := findStore(base, state.Store, index); !isFound || !before.isEqual(state) {
-			encoded.Stores = append(encoded.Stores, encodeState(state))
+	for index := range max(len(c.Stores), len(base)) {
+		if index < len(c.Stores) && hasStateAt(base, index, &c.Stores[index]) {
+			continue
 		}
-	}
-	for index, state := range base {
-		if _, isFound := findStore(c.Stores, state.Store, index); !isFound {
-			encoded.RemovedStores = append(encoded.RemovedStores, state.Store)
+		if index < len(c.Stores) {
+			if before, isFound := findStore(base, c.Stores[index].Store, index); !isFound || !before.isEqual(c.Stores[index]) {
+				encoded.Stores = append(encoded.Stores, encodeState(c.Stores[index]))
+			}
+		}
+		if index < len(base) {
+			if _, isFound := findStore(c.Stores, base[index].Store, index); !isFound {
+				encoded.RemovedStores = append(encoded.RemovedStores, base[index].Store)
+			}
 		}
 	}
 	return encoded
 }
 
 func encodeState(state StoreState) *wire.CutStoreState {
+	id := state.State
 	encoded := &wire.CutStoreState{
-		Store: state.Store, IsUnavailable: state.IsUnavailable, RestoreEpoch: state.RestoreEpoch,
-	}
-	if s := state.Summary; s != nil {
-		encoded.Summary = &wire.Summary{
-			Epoch: s.Epoch, Version: s.Version, Digest: s.Digest, HistoryId: s.HistoryId, FinalRetirement: s.FinalRetirement,
-		}
+		Store: state.Store, IsUnavailable: state.IsUnavailable, RestoreEpoch: state.RestoreEpoch, Epoch: id.Epoch,
+		Version: id.Version, Digest: id.Digest, HistoryId: id.HistoryID, FinalRetirement: id.FinalRetirement,
 	}
 	if days := state.Conflict; days != nil {
 		encoded.Conflict = &wire.DayRange{First: int32(days.First), Last: int32(days.Last)}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func drawCut(t *rapid.T, shard chain.ShardCode, sequence uint64) *Cut {
 		case 2:
 			state.RestoreEpoch, state.Conflict = 9, &cell.DayRange{First: 1, Last: cell.Day(sequence % 2)}
 		default:
-			state.Summary = &wire.Summary{Epoch: 1, Version: kind / 2, Digest: 7, HistoryId: 8, FinalRetirement: kind % 2}
+			state.State = StateID{crdt.Head{Epoch: 1, Version: kind / 2}, 7, 8, kind % 2}
 		}
 		c.Stores = append(c.Stores, state)
 	}
@@ -50,7 +51,7 @@ func describeStatus(status *Status) string {
 			}
 			text += fmt.Sprintln(s.Floor.Covered, c.Stamp, c.Shard, c.IsComplete)
 			for _, state := range c.Stores {
-				text += fmt.Sprintln(state.Store, state.Summary, state.IsUnavailable, state.RestoreEpoch, state.Conflict)
+				text += fmt.Sprintln(state.Store, state.State, state.IsUnavailable, state.RestoreEpoch, state.Conflict)
 			}
 		}
 	}
@@ -117,11 +118,10 @@ func TestDecodedStatusIsTheSentOneDespiteLossAndReordering(t *testing.T) {
 func TestStatusSizeDependsOnTheChangesAndNotOnTheStores(t *testing.T) {
 	base := &Cut{Stamp: Stamp{ID: ID{1, 1}}}
 	for code := range chain.StoreCode(1000) {
-		summary := &wire.Summary{Epoch: 1, Version: 1, Digest: 1 << 60, BaseVersions: make([]uint64, 1000)}
-		base.Stores = append(base.Stores, StoreState{Store: code, Summary: summary})
+		base.Stores = append(base.Stores, StoreState{Store: code, State: StateID{Digest: 1}})
 	}
 	offer := &Cut{Stamp: Stamp{ID: ID{1, 2}}, Stores: slices.Clone(base.Stores)}
-	offer.Stores[7].Summary = &wire.Summary{Epoch: 1, Version: 2}
+	offer.Stores[7].State.Version = 2
 	var encoder Encoder
 	for index, step := range []struct {
 		confirmed, offer *Cut

@@ -10,6 +10,9 @@ import (
 const (
 	// TickInterval is how often the owner calls Node.Flush while nothing else happens.
 	TickInterval = 4 * time.Millisecond
+	// settledVisitInterval replaces it for a shard without a running timer. Such visits release old cuts, repeat receipts,
+	// and notice that a replica responds again.
+	settledVisitInterval = 100 * time.Millisecond
 	// These intervals replace lost messages: while a read waits, between the replicas of a shard, and between any nodes.
 	readProbeInterval = 20 * time.Millisecond
 	heartbeatInterval = 100 * time.Millisecond
@@ -41,7 +44,8 @@ type shard struct {
 	frames  frameChain
 	replica *shardReplica // Nil unless this node is a replica.
 	// receiptIDs has, for each replica, the offer that has had its receipt since that replica's last status.
-	receiptIDs []ID
+	receiptIDs  []ID
+	nextVisitAt time.Duration
 }
 
 // peer is another reader.
@@ -50,6 +54,8 @@ type peer struct {
 	isReplica, sharesShard bool
 	// statusID is that of the last status from the peer, and sentStatusID that of the last one to it.
 	statusID, sentStatusID ID
+	// hasOffer means that a repetition of the peer's status asks for receipts.
+	hasOffer               bool
 	probedAt, statusSentAt time.Duration
 	outbox                 Message
 }
@@ -173,8 +179,12 @@ func (n *Node) handleStatus(p *peer, status *Status) {
 	if !n.isSamePlacement(status) || p.statusID.includes(status.ID) && p.statusID != status.ID {
 		return
 	}
-	p.statusID = status.ID
+	if p.statusID == status.ID && !p.hasOffer {
+		return
+	}
+	p.statusID, p.hasOffer = status.ID, false
 	for code, shardStatus := range status.Shards {
+		p.hasOffer = p.hasOffer || shardStatus.Offer != nil
 		if int(code) >= len(n.shards) {
 			continue
 		}
@@ -229,7 +239,7 @@ func (n *Node) Flush() {
 		if sh.replica != nil {
 			sh.replica.readState()
 		}
-		if !isTick && !sh.hasChanged {
+		if !sh.hasChanged && (!isTick || now < sh.nextVisitAt) {
 			continue
 		}
 		sh.hasChanged = false
@@ -238,6 +248,10 @@ func (n *Node) Flush() {
 			sh.replica.advance(now)
 			n.advanceReader(sh, now)
 			hasVisitedReplica = true
+		}
+		sh.nextVisitAt = now
+		if !sh.frames.missing.isRunning && (sh.replica == nil || !sh.replica.hasTimer()) {
+			sh.nextVisitAt += settledVisitInterval
 		}
 	}
 	if hasVisitedReplica || !n.isSamePlacement(n.status) {

@@ -67,8 +67,12 @@ func (o *owner) findPublishable(committed []StoreState) *ownedCut {
 }
 
 func (c *Cut) isAheadOf(committed []StoreState) bool {
-	for index, state := range c.Stores {
-		if local, _ := findStore(committed, state.Store, index); local.isBehind(state) {
+	for index := range c.Stores {
+		state := &c.Stores[index]
+		if hasStateAt(committed, index, state) {
+			continue
+		}
+		if local, _ := findStore(committed, state.Store, index); local.State.isBefore(state.State) {
 			return true
 		}
 	}
@@ -79,7 +83,7 @@ func (c *Cut) isAheadOf(committed []StoreState) bool {
 func listEarlyStates(committed []StoreState, confirmed *Cut) (states []StoreState) {
 	for index, state := range committed {
 		limit := confirmed.findStore(state.Store, index)
-		if state.Summary != nil && (limit.IsUnavailable || !limit.isBehind(state)) {
+		if state.State != (StateID{}) && (limit.IsUnavailable || !limit.State.isBefore(state.State)) {
 			states = append(states, state)
 		}
 	}

@@ -79,23 +79,23 @@ func (r *round) judgeShard(view *shardView, applied *Cut, isSamePlacement func(*
 	var counted, covered, mismatched quorum.Set
 	var unreadyHolders map[chain.StoreCode]quorum.Set
 	for index, id := range view.replicaIDs {
-		first, last := r.firstReplies[id], r.lastReplies[id]
-		if last != nil && !isSamePlacement(last) {
+		last := r.lastReplies[id]
+		if last == nil {
+			continue
+		}
+		if !isSamePlacement(last) {
 			mismatched |= 1 << index
 			continue
 		}
-		if last == nil || !last.Shards[view.code].IsCounted {
+		status := last.Shards[view.code]
+		if !status.IsCounted {
 			continue
 		}
 		counted |= 1 << index
-		isCovered := func(reply *Status) bool {
-			status := reply.Shards[view.code]
-			return isSamePlacement(reply) && status.IsCounted && applied.Covers(status.Floor.ID)
-		}
-		if isCovered(first) || isCovered(last) {
+		if applied.Covers(status.Floor.ID) || r.isFirstReplyCovered(id, view.code, applied, isSamePlacement) {
 			covered |= 1 << index
 		}
-		for _, code := range last.Shards[view.code].Unready {
+		for _, code := range status.Unready {
 			if unreadyHolders == nil {
 				unreadyHolders = map[chain.StoreCode]quorum.Set{}
 			}
@@ -114,6 +114,13 @@ func (r *round) judgeShard(view *shardView, applied *Cut, isSamePlacement func(*
 		j.Cut = applied
 	}
 	return j
+}
+
+func (r *round) isFirstReplyCovered(
+	nodeID string, code chain.ShardCode, applied *Cut, isSamePlacement func(*Status) bool,
+) bool {
+	first := r.firstReplies[nodeID]
+	return isSamePlacement(first) && first.Shards[code].IsCounted && applied.Covers(first.Shards[code].Floor.ID)
 }
 
 // StartRead calls done, from a later Flush, with a Verdict for each of shards, which it must not change. The reader's

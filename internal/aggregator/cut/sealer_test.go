@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/wire"
+	"github.com/storesum/storesum/internal/crdt"
 )
 
 func listStates(versions ...uint64) (states []StoreState) {
 	for index, version := range versions {
-		states = append(states, StoreState{Store: chain.StoreCode(index), Summary: &wire.Summary{Epoch: 1, Version: version}})
+		head := crdt.Head{Epoch: 1, Version: version}
+		states = append(states, StoreState{Store: chain.StoreCode(index), State: StateID{Head: head}})
 	}
 	return states
 }

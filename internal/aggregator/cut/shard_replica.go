@@ -116,6 +116,11 @@ func (r *shardReplica) advance(now time.Duration) {
 	r.recordOwnStatus()
 }
 
+// hasTimer reports whether time alone can enable a step of an offer, a takeover or an ack.
+func (r *shardReplica) hasTimer() bool {
+	return r.publisher != nil || r.takeover.omitted.isRunning || r.takeover.uncovered.isRunning || len(r.acks.waits) > 0
+}
+
 // followReplicas takes the floors and the cuts of the other replicas. So a cut is confirmed even if its sealer dies
 // after it has reached one of them.
 func (r *shardReplica) followReplicas(now time.Duration) {

@@ -18,12 +18,12 @@ func PublishStates(db *storage.DB, shard chain.ShardCode, states []StoreState) (
 	}
 	heads := make([]crdt.StoreHead, 0, len(differing))
 	for _, state := range differing {
-		if state.Summary != nil {
-			heads = append(heads, crdt.StoreHead{Store: state.Store, Head: crdt.GetHead(state.Summary)})
+		if state.State != (StateID{}) {
+			heads = append(heads, crdt.StoreHead{Store: state.Store, Head: state.State.Head})
 		}
 	}
 	db.Publish(heads)
-	return len(ListDifferingStates(db.GetSnapshot(shard), states)) == 0
+	return len(ListDifferingStates(db.GetSnapshot(shard), differing)) == 0
 }
 
 // ListDifferingStates returns the available ones of states for which snapshot has another summary.
@@ -38,7 +38,7 @@ func ListDifferingStates(snapshot *storage.ShardSnapshot, states []StoreState) (
 		if isFound {
 			shown = snapshot.GetSummary(index)
 		}
-		if !state.IsUnavailable && !isSameSummary(shown, state.Summary) {
+		if !state.IsUnavailable && GetStateID(shown) != state.State {
 			differing = append(differing, state)
 		}
 	}

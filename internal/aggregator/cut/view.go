@@ -22,7 +22,7 @@ type shardView struct {
 	// statuses is indexed like replicaIDs. Floor is nil for a replica that has not reported.
 	statuses []ShardStatus
 	tallies  []tally
-	// hasChanged makes the next Flush visit the shard, which otherwise happens once in TickInterval.
+	// hasChanged makes the next Flush visit the shard, which otherwise happens at a tick.
 	hasChanged bool
 }
 

@@ -148,15 +148,16 @@ func (c *testCluster) sealShard(shard chain.ShardCode, replicas []*testNode) *cu
 		switch summary := next.cells.GetSummary(index); {
 		case next.cells.IsDamaged(index):
 		case !slices.Contains(next.unavailable, code):
-			state = cut.StoreState{Store: code, Summary: summary}
+			state = cut.StoreState{Store: code, State: cut.GetStateID(summary)}
 		case c.cuts.keepsUnavailableStates:
-			state = cut.StoreState{Store: code, Summary: summary, RestoreEpoch: summary.GetEpoch() + crdt.RestoredEpochs}
+			state = cut.StoreState{Store: code, State: cut.GetStateID(summary)}
+			state.RestoreEpoch = summary.GetEpoch() + crdt.RestoredEpochs
 		}
 		if days, hasConflict := (*next.conflicts)[code]; hasConflict && !state.IsUnavailable {
 			state.Conflict = &days
 		}
 		next.Stores = append(next.Stores, state)
-		isChanged = isChanged || last.GetStore(code).Summary != state.Summary ||
+		isChanged = isChanged || last.GetStore(code).State != state.State ||
 			last.GetStore(code).IsUnavailable != state.IsUnavailable || last.GetStore(code).RestoreEpoch != state.RestoreEpoch
 	}
 	if !isChanged {

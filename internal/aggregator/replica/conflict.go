@@ -80,7 +80,6 @@ func (n *Node) mergeConflict(s *store, conflict *wire.Conflict) {
 		conflict = extendConflict(conflict, local)
 	}
 	n.state.conflicts[s.code], n.state.isDirty = conflict, true
-	s.shard.changeCount++
 	n.recordStateChange()
 	n.listConflicts()
 }
@@ -109,6 +108,9 @@ func (n *Node) listConflicts() {
 	}
 	if !maps.Equal(conflicts, *n.conflicts) {
 		n.conflicts = &conflicts
+		for _, sh := range n.heldShards {
+			sh.changeCount++
+		}
 	}
 }
 

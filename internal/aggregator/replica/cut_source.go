@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
@@ -19,20 +21,26 @@ func (n *Node) GetShardState(code chain.ShardCode) cut.ShardState {
 
 // ListStoreStates returns the committed state of each store of such a shard, ascending.
 func (n *Node) ListStoreStates(code chain.ShardCode) []cut.StoreState {
-	states := make([]cut.StoreState, len(n.shards[code].stores))
-	for index, s := range n.shards[code].stores {
-		state := &states[index]
-		state.Store, state.IsUnavailable = s.code, !s.local.isReady
-		if state.IsUnavailable {
-			continue
-		}
-		state.Summary = s.committed
-		if crdt.IsRestored(s.committed.GetEpoch(), s.local.promise.Epoch) {
-			state.RestoreEpoch = s.local.promise.Epoch
-		}
-		if days, isListed := (*n.conflicts)[s.code]; isListed {
-			state.Conflict = &days
+	states := slices.Clone(n.shards[code].states)
+	for store, days := range *n.conflicts {
+		if s := n.stores[store]; s != nil && s.shard == n.shards[code] && s.local.isReady {
+			states[s.index].Conflict = &days
 		}
 	}
 	return states
+}
+
+// updateState follows each change of the local entry or the committed state of s, which is in sh.
+func (sh *shard) updateState(s *store) {
+	state := cut.StoreState{Store: s.code, IsUnavailable: !s.local.isReady}
+	if s.local.isReady {
+		state.State = cut.GetStateID(s.committed)
+		if crdt.IsRestored(state.State.Epoch, s.local.promise.Epoch) {
+			state.RestoreEpoch = s.local.promise.Epoch
+		}
+	}
+	if state != sh.states[s.index] {
+		sh.states[s.index] = state
+		sh.changeCount++
+	}
 }

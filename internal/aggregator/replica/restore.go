@@ -66,7 +66,7 @@ func (n *Node) GetRestoredStores() *RestoredStores {
 func (n *Node) trackRestore(s *store) {
 	var epoch uint64
 	if s.shard != nil {
-		s.shard.changeCount++
+		s.shard.updateState(s)
 	}
 	if s.shard != nil && s.local.isReady && IsRestored(s.committed, s.local.promise.Epoch, &n.catalog.Stores[s.code]) {
 		epoch = s.local.promise.Epoch

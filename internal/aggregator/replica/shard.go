@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/replica/exclusion"
 	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/chain"
@@ -24,7 +25,8 @@ type shard struct {
 	isPlacementConfirmed bool
 	// forkedStores holds the unready stores that R4 keeps from recovering.
 	forkedStores map[chain.StoreCode]bool
-	// changeCount is cut.ShardState.ChangeCount.
+	// states is indexed like stores, and has no conflicts. changeCount is cut.ShardState.ChangeCount.
+	states      []cut.StoreState
 	changeCount uint64
 	exclusionProgress
 }
@@ -86,7 +88,9 @@ func (sh *shard) addStore(s *store) {
 		s.entries[index] = &entry{}
 	}
 	s.entries[sh.self.index] = &s.local
-	sh.stores = append(sh.stores, s)
+	s.index, sh.stores, sh.states = len(sh.stores), append(sh.stores, s), append(sh.states, cut.StoreState{})
+	sh.changeCount++
+	sh.updateState(s)
 }
 
 func (sh *shard) selectMembers(predicate func(*member) bool) (set quorum.Set) {

@@ -43,6 +43,7 @@ func (e *entry) setSummary(summary *wire.Summary) {
 type store struct {
 	code    chain.StoreCode
 	shard   *shard   // Nil after the shard has moved away.
+	index   int      // In shard.stores.
 	entries []*entry // Indexed like shard.members.
 	local   entry
 	formers []formerState

@@ -94,16 +94,16 @@ func (c *cutProcess) buildPage(verdicts []cut.Verdict, startedAt time.Duration) 
 		if data.states.ID != verdict.Cut.ID {
 			w.reportFailure("%s has data of cut %v for a verdict with cut %v", p.id, data.states.ID, verdict.Cut.ID)
 		}
-		state, totals := data.states.GetStore(store), data.totals[store]
-		if state.IsUnavailable || replica.IsRestored(state.Summary, state.RestoreEpoch, listed) {
+		state, summary, totals := data.states.GetStore(store), data.summaries[store], data.totals[store]
+		if state.IsUnavailable || replica.IsRestored(summary, state.RestoreEpoch, listed) {
 			continue
 		}
-		if totals.version != int64(state.Summary.GetVersion()) {
+		if totals.version != int64(state.State.Version) {
 			w.reportFailure("store %d: %s has data of version %d for a cut with version %d",
-				store, p.id, totals.version, state.Summary.GetVersion())
+				store, p.id, totals.version, state.State.Version)
 		}
 		c.checkQuorumSince(listed.Shard, startedAt)
-		result.answers[store] = storeAnswer{state.Summary, totals.salesCents, state.Conflict != nil}
+		result.answers[store] = storeAnswer{summary, totals.salesCents, state.Conflict != nil}
 	}
 	return result
 }

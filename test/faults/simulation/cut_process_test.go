@@ -1,11 +1,11 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // storeTotals stands for the data that a reader derives from a store.
@@ -23,10 +23,11 @@ func (t shardTotals) add(other shardTotals, sign int64) shardTotals {
 	return t
 }
 
-// publishedCut is what a replica's storage has shown for a cut. Only that has whole summaries.
+// publishedCut is what a replica's storage has shown for a cut.
 type publishedCut struct {
-	totals shardTotals
-	states *cut.Cut
+	totals    shardTotals
+	summaries [storeCount]*wire.Summary
+	states    *cut.Cut
 }
 
 // messageCodec passes the messages to one node through the servers' encoding. It does so before the network reorders
@@ -90,14 +91,12 @@ func (c *cutProcess) PublishCut(sealed *cut.Cut, done func(isExact bool)) {
 	p := c.process
 	p.scheduleStep(func() {
 		isExact := cut.PublishStates(p.db, sealed.Shard, sealed.Stores)
-		var totals shardTotals
-		states := *sealed
-		states.Stores = slices.Clone(sealed.Stores)
-		for index, state := range sealed.Stores {
-			if isExact && state.Summary != nil {
+		published := publishedCut{states: sealed}
+		for _, state := range sealed.Stores {
+			if isExact && state.State != (cut.StateID{}) {
 				summary, salesCents, err := p.readVisible(state.Store)
-				totals[state.Store], isExact = storeTotals{int64(summary.GetVersion()), salesCents}, err == nil
-				states.Stores[index].Summary = summary
+				published.totals[state.Store] = storeTotals{int64(summary.GetVersion()), salesCents}
+				published.summaries[state.Store], isExact = summary, err == nil
 			}
 		}
 		if !isExact {
@@ -105,7 +104,7 @@ func (c *cutProcess) PublishCut(sealed *cut.Cut, done func(isExact bool)) {
 			done(false)
 			return
 		}
-		c.published[sealed.ID] = publishedCut{totals, &states}
+		c.published[sealed.ID] = published
 		done(true)
 	})
 }
@@ -129,7 +128,7 @@ func (c *cutProcess) SendFrame(readerIDs []string, base cut.ID, sealed *cut.Cut)
 	}
 	w.recordFrame(p, len(readerIDs) == 1, base, sealed)
 	frame := cut.DecodeFrame(cut.EncodeFrame(base, sealed, nil))
-	frame.Payload, frame.Size = publishedCut{after.totals.add(before.totals, -1), after.states}, 1
+	frame.Payload, frame.Size = publishedCut{after.totals.add(before.totals, -1), after.summaries, after.states}, 1
 	p.scheduleDelayedStep(w.cuts.frameTime+p.frameDelay, func() {
 		for _, id := range readerIDs {
 			c.sendToNode(id, func(target *cutProcess) {
@@ -147,7 +146,8 @@ func (c *cutProcess) ApplyFrame(frame *cut.Frame) {
 		}
 		delete(c.applied, frame.Cut.Shard)
 	}
-	changes := frame.Payload.(publishedCut)
-	c.applied[frame.Cut.Shard] = publishedCut{c.applied[frame.Cut.Shard].totals.add(changes.totals, 1), changes.states}
+	next := frame.Payload.(publishedCut)
+	next.totals = c.applied[frame.Cut.Shard].totals.add(next.totals, 1)
+	c.applied[frame.Cut.Shard] = next
 	c.process.world.injectFaultAfterFrame(c.process, frame.Cut.Shard)
 }

@@ -35,7 +35,7 @@ func (p *process) recordCommits() {
 	}
 	for _, shard := range p.node.ListShards() {
 		for _, state := range p.node.ListStoreStates(shard.Code) {
-			head := crdt.StoreHead{Store: state.Store, Head: crdt.GetHead(state.Summary)}
+			head := crdt.StoreHead{Store: state.Store, Head: state.State.Head}
 			if _, isKnown := c.committedAt[head]; !isKnown && c.answered[head.Store].Less(head.Head) {
 				c.committedAt[head] = p.world.now
 			}
@@ -80,8 +80,8 @@ func (w *world) checkCoverage(sealed *cut.Cut) {
 		}
 		for _, covered := range earlier.Stores {
 			state := sealed.GetStore(covered.Store)
-			if head := crdt.GetHead(state.Summary); !state.IsUnavailable && head.Less(crdt.GetHead(covered.Summary)) {
-				w.reportFailure("store %d: a cut with %+v covers one with %+v", state.Store, head, crdt.GetHead(covered.Summary))
+			if head := state.State.Head; !state.IsUnavailable && head.Less(covered.State.Head) {
+				w.reportFailure("store %d: a cut with %+v covers one with %+v", state.Store, head, covered.State.Head)
 			}
 		}
 	}
