@@ -68,7 +68,7 @@ var plantedCutBugs = []plantedCutBug{
 	{"a floor takes any cut", busySeedTest, "floor.go", "stamp.Covers(f.stamp.ID)", "stamp.isCut()"},
 	{"a frame is applied to another base", busySeedTest, "frame_chain.go", "frame.Base == c.applied.ID", "true"},
 	{
-		"a sealer outlasts damage", busySeedTest, "shard_replica.go", "state.Incarnation != r.state.Incarnation",
+		"a sealer outlasts damage", faultSeedTest, "shard_replica.go", "state.Incarnation != r.state.Incarnation",
 		"r.sealer == nil",
 	},
 	{
