@@ -35,12 +35,14 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [One request for a page](decisions/batch-request.md)
 - [No bound for an unknown amount](decisions/bounds-of-unknown-amounts.md)
 - [Columns from the scan to the reply](decisions/columnar-path.md)
+- [Increases over an earlier list of versions](decisions/version-bases.md)
 - [Hedging in the analyst client](decisions/client-hedging.md)
 - [Comparisons that show only real changes](decisions/fair-comparisons.md)
 - [The cost of a page outside the scan](decisions/fixed-page-cost.md)
 - [A page's path in the large storm](decisions/page-path.md)
 - [Where the storm spends its time](decisions/where-the-storm-spends-its-time.md)
 - [The corrected storm benchmark, and where 0.6.0 spends its time on it](decisions/corrected-benchmark.md)
+- [A Monday morning and four bursts in the storm benchmark](decisions/scenarios.md)
 - [Figures before the corrected benchmark](decisions/figures-before-the-corrected-benchmark.md)
 - [Folding without the ingest lock, in bounded time](decisions/folding-off-the-lock.md)
 - [The collapse of an overloaded node without spare processors](decisions/hedge-collapse.md)
@@ -78,6 +80,8 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [One randomized model of a store](decisions/store-model.md)
 - [One budget for all overlays](decisions/overlay-budget.md)
 - [Shares of the page cache, and readahead](decisions/page-cache-shares.md)
+- [Uncached sums are read in batches](decisions/batched-reads.md)
+- [The layout of old sums](decisions/smaller-sums.md)
 - [Ready means full speed](decisions/readiness-at-full-speed.md)
 - [Prepared sums that last through a storm](decisions/prepared-sums.md)
 - [Sums for a whole replica group](decisions/group-sums.md)

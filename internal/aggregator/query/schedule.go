@@ -12,8 +12,6 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
-	"github.com/storesum/storesum/internal/aggregator/sums"
-	"github.com/storesum/storesum/internal/cell"
 )
 
 const (
@@ -91,9 +89,9 @@ func (x *execution) queueTasks(
 	for index := range comparisons {
 		comparisons[index].Reservation = x.reservation
 	}
-	plans, views := x.listPlans(), x.listViews(snapshots)
+	plans := x.listPlans()
 	for jobIndex, j := range x.jobs {
-		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons, views)
+		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons)
 		jobInputs[jobIndex] = inputs
 		for index := range inputs {
 			if sums.err == nil {
@@ -128,29 +126,11 @@ func (x *execution) applyChainTime(owned []ownedShard) []ownedShard {
 	if chainTime == 0 && overdueThrough == 0 {
 		return owned
 	}
-	// Repeating the time of the last scan, where that changes no result, saves two moves of each replica group.
-	lastTime := x.lastChainTime.Load()
-	isAffected := func(j job) bool { return mayBeOpen(j.plan.Last, time.Unix(lastTime, 0)) }
-	if chainTime == 0 && !slices.ContainsFunc(x.jobs, isAffected) {
-		chainTime = lastTime
-	}
-	x.lastChainTime.Store(cmp.Or(chainTime, lastTime))
-	x.lastOverdue.Store(overdueThrough)
 	owned = slices.Clone(owned)
 	for index := range owned {
-		owned[index].snapshot = copyAtTimes(owned[index].snapshot, chainTime, overdueThrough)
+		owned[index].snapshot = owned[index].snapshot.CopyAtTimes(chainTime, overdueThrough)
 	}
 	return owned
-}
-
-// copyAtTimes applies the times of a querypb.Spec, which may be 0, to snapshot.
-func copyAtTimes(snapshot *sums.Snapshot, chainTime, overdueThrough int64) *sums.Snapshot {
-	// overdueThrough trails the coordinator's clock by up to 75 minutes. The rest allows for the other replicas' clocks.
-	const clockMargin = 2 * cell.SecondsPerHour
-	if chainTime != 0 {
-		snapshot = snapshot.CopyAtTime(chainTime)
-	}
-	return snapshot.CopyWithRetention(overdueThrough + clockMargin)
 }
 
 // findSpanCells sets the late postings that only owners have, in the first job of each scope.
@@ -172,13 +152,13 @@ func (x *execution) findSpanCells(result *shardResult, owned []ownedShard) error
 
 // listShardInputs returns those of owned that p selects, without the unavailable stores.
 func (x *execution) listShardInputs(
-	p *scan.Plan, owned []ownedShard, comparisons []scan.ComparisonCache, views []*sums.View,
+	p *scan.Plan, owned []ownedShard, comparisons []scan.ComparisonCache,
 ) []scan.ShardInput {
 	inputs := make([]scan.ShardInput, 0, min(len(owned), len(p.Selection.Shards)))
 	for index, shard := range owned {
 		if stores := p.Selection.FindShard(shard.code); stores != nil {
 			inputs = append(inputs, scan.ShardInput{
-				Snapshot: shard.snapshot, Comparisons: &comparisons[index], View: views[index],
+				Snapshot: shard.snapshot, Comparisons: &comparisons[index],
 				Stores: x.revision.RemoveStores(stores, x.unavailable),
 			})
 		}
@@ -198,9 +178,9 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var mutex sync.Mutex
-	runWorker := func(mayContinue func() bool) {
+	runWorker := func(permit *budget.Permit, mayContinue func() bool) {
 		queue.class.RunAtPriority(func() {
-			workerSums, err := x.runUnits(ctx, queue, mayContinue)
+			workerSums, err := x.runUnits(ctx, queue, permit, mayContinue)
 			if err != nil {
 				cancel(err)
 				return
@@ -234,12 +214,12 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 			helperCount.Add(1)
 			group.Go(func() {
 				defer helperCount.Add(-1)
-				defer permit.Release()
-				runWorker(func() bool { return held == nil || permit.TryRenew() })
+				defer func() { permit.Release() }()
+				runWorker(&permit, func() bool { return held == nil || permit.TryRenew() })
 			})
 		}
 	}
-	runWorker(func() bool {
+	runWorker(held, func() bool {
 		startWorkers()
 		return held == nil || held.Renew(ctx) == nil
 	})
@@ -248,7 +228,10 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 }
 
 // runUnits takes units from queue until it is empty or mayContinue returns false, and returns their sums by job.
-func (x *execution) runUnits(ctx context.Context, queue *workQueue, mayContinue func() bool) ([]jobSums, error) {
+// Only interactive work uses permit.
+func (x *execution) runUnits(
+	ctx context.Context, queue *workQueue, permit *budget.Permit, mayContinue func() bool,
+) ([]jobSums, error) {
 	sums, scanners := make([]jobSums, len(x.jobs)), make([]*scan.Scanner, len(x.jobs))
 	for int(queue.nextIndex.Load()) < len(queue.units) && mayContinue() {
 		index := int(queue.nextIndex.Add(1) - 1)
@@ -265,7 +248,7 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue, mayContinue 
 		if sums[first].err != nil {
 			continue
 		}
-		err := x.runUnit(ctx, queue.class, scanners[first], unit)
+		err := x.runUnit(ctx, queue.class, permit, scanners[first], unit)
 		if err != nil && !isQueryError(err) {
 			return nil, err
 		}
@@ -289,14 +272,18 @@ func newScanner(ctx context.Context, group *scan.Group, jobs []job, sums []jobSu
 	return scanner
 }
 
-func (x *execution) runUnit(ctx context.Context, class budget.Class, worker *scan.Scanner, unit *workUnit) error {
+func (x *execution) runUnit(
+	ctx context.Context, class budget.Class, permit *budget.Permit, worker *scan.Scanner, unit *workUnit,
+) error {
 	if class == budget.Bulk {
-		permit, err := x.reservation.AcquirePermit(ctx, class)
+		acquired, err := x.reservation.AcquirePermit(ctx, class)
 		if err != nil {
 			return err
 		}
-		defer permit.Release()
+		permit = &acquired
+		defer func() { acquired.Release() }()
 	}
+	worker.SetBlocker(permit)
 	for index := range unit.tasks {
 		if err := worker.RunTask(&unit.tasks[index]); err != nil {
 			return err

@@ -59,8 +59,8 @@ func (o *Occupancy) addStore(store int, slots block.SlotSet) {
 // getTableSlot returns the slot whose sums include the cells of a slot other than block.BreakdownSlot.
 func getTableSlot(slot int) int { return min(slot, int(cell.NoSlot)) }
 
-// section is a part of a base's file with a pageArray of its own. A node whose memory cannot hold all files keeps the
-// sections that pages read most; see KeepCached.
+// section is a part of a base's file with a pageArray of its own. A node whose memory cannot hold all files avoids
+// the sections that pages read least; see KeepCached.
 type section uint8
 
 const (
@@ -160,8 +160,9 @@ type base struct {
 	// Every read uses these and the first fields of the header, which is large, so they share a few cache lines.
 	sections   [sectionCount]pageArray
 	exceptions atomic.Pointer[[]exceptionIndex]
-	// isCached is set once KeepCached has read the base, and hasUncachedRows while it has no room for its rowsSection.
-	isCached, hasUncachedRows atomic.Bool
+	// isAdvised is set once KeepCached has seen the base, hasUncachedRows while its rowsSection is beyond the cache's size
+	// in the order of use, and isEvictable while any section of any base is.
+	isAdvised, hasUncachedRows, isEvictable atomic.Bool
 	baseHeader
 	// mapping is the whole file. It is nil if the pages are on the heap, and is unmapped once the base is unreachable.
 	mapping []byte
@@ -197,7 +198,8 @@ func (h *baseHeader) countSectionBytes() (byteCount int) {
 // setSections divides data, which is the file after its header.
 func (b *base) setSections(data []byte) {
 	for index, size := range b.SectionSizes {
-		b.sections[index], data = pageArray{data: data[:size], seed: b.getSeed(section(index))}, data[size:]
+		b.sections[index] = pageArray{data: data[:size], seed: b.getSeed(section(index)), isEvictable: &b.isEvictable}
+		data = data[size:]
 	}
 }
 

@@ -41,6 +41,8 @@ type Snapshot struct {
 	// overlayBytes is the sum of that of periods.
 	overlayBytes int
 	states       timeline
+	// sales is set only in the snapshot of a PairingState, which has no periods.
+	sales salesDays
 	// hidden has the stores whose cells are in the sums, but which Cells does not show. Reads leave them out.
 	hidden Bitmap
 	// prepared is nil or valid before preparedEnd, which is 0 if it is nil.
@@ -85,6 +87,17 @@ func (s *Snapshot) listPeriods(days cell.DayRange) []*period {
 		end++
 	}
 	return s.periods[start:end]
+}
+
+// MayHaveUnknownProducts reports whether cells may have arrived before their product's catalog. They count as
+// AnyCategory, so the sums then differ under that catalog.
+func (s *Snapshot) MayHaveUnknownProducts() bool {
+	return slices.ContainsFunc(s.periods, (*period).mayHaveUnknownProducts)
+}
+
+func (p *period) mayHaveUnknownProducts() bool {
+	b := p.base.getIfBuilt()
+	return b == nil || b.HasUnknownProducts || p.hasUnknownProducts
 }
 
 // AwaitBases returns once no read of days has to build a base. A query calls it before it takes a permit.
@@ -226,9 +239,7 @@ func (s *Snapshot) resetOutdatedPeriods(old *Schema, changes map[cell.Day]storag
 	s.log.isIncomplete = !s.Schema.Columns.keepsNumbers(old.Columns)
 	hasNewProducts := len(s.Schema.Columns.Products) > len(old.Columns.Products)
 	for _, p := range s.periods {
-		b := p.base.getIfBuilt()
-		isOutdated := !s.Schema.Columns.canRead(old.Columns) ||
-			hasNewProducts && (b == nil || b.HasUnknownProducts || p.hasUnknownProducts)
+		isOutdated := !s.Schema.Columns.canRead(old.Columns) || hasNewProducts && p.mayHaveUnknownProducts()
 		for day := p.first; day < p.first+PeriodDays && !isOutdated; day++ {
 			if _, isChanged := changes[day]; !isChanged && !s.Cells.HasDay(day) { // Only cells depend on a day's start.
 				continue

@@ -30,6 +30,8 @@ type Scanner struct {
 	// shards is the source of RunTask, and classes the buffer of its target.
 	shards  shardSource
 	classes []layout.StoreClass
+	// cohorts is the source of CohortSums.
+	cohorts cohortSource
 }
 
 // Target says where the sums of a Source go.
@@ -46,6 +48,9 @@ type Target struct {
 }
 
 var scannerPool = sync.Pool{New: func() any { return &Scanner{vector: new(sums.Vector), spare: new(sums.Vector)} }}
+
+// SetBlocker makes the scanner wait for the disk through blocker.
+func (s *Scanner) SetBlocker(blocker sums.Blocker) { s.shards.reader.Blocker = blocker }
 
 // NewScanner returns a scanner with empty tables. memories is aligned with g.Indexes. The caller must close it.
 func NewScanner(ctx context.Context, g *Group, memories []*MemoryReservation) *Scanner {
