@@ -69,7 +69,6 @@ func (n *Node) updateCore(update func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	update()
-	n.conflicts.Store(n.core.GetConflicts())
 	if restored := n.core.GetRestoredStores(); restored != n.restored.Load() {
 		n.sessions.stopRestored(*n.restored.Swap(restored), *restored)
 	}

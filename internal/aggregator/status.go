@@ -118,10 +118,10 @@ func (n *Node) hasStateSince(shard chain.ShardCode, minEpoch uint64) bool {
 	})
 }
 
-// countRestoredStores confirms each store on the disk. After a start no state is visible yet, so GetRestoredStores
+// countRestoredStores confirms each store on the disk. After a start no state is committed yet, so Node.restored
 // briefly lists every store that was ever restored.
 func (n *Node) countRestoredStores() (count int) {
-	for code := range n.GetRestoredStores() {
+	for code := range *n.restored.Load() {
 		record := n.db.GetRecord(code)
 		store := n.GetCatalog().GetStore(code)
 		isFinal := store != nil && replica.IsFinal(record.Summary, store)

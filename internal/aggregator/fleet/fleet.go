@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/aggregator/replica"
-	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/encoding"
@@ -32,10 +31,9 @@ type Node interface {
 	GetCatalog() *chain.Catalog
 	// EncodeStoreCatalog returns the catalog of a gateway as a signed update.
 	EncodeStoreCatalog(store chain.StoreCode) ([]byte, error)
-	GetConflicts() *replica.Conflicts
+	// GetCommittedStates is replica.Node.GetCommittedStates.
+	GetCommittedStates(onlyStore *chain.StoreCode) replica.CommittedStates
 	GetRevocations() *bundle.Revocations
-	GetRestoredStores() replica.RestoredStores
-	GetSnapshot(chain.ShardCode) *storage.ShardSnapshot
 	// CallFleetPeer runs Service.HandleRequest on the aggregator nodeID.
 	CallFleetPeer(ctx context.Context, nodeID string, request *wire.FleetRequest) (*wire.FleetReply, error)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator/clearing"
+	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -22,8 +23,9 @@ func isSelected(selection *wire.StoreSelection, store chain.StoreCode) bool {
 }
 
 func (s *Service) describeHeldStores(selection *wire.StoreSelection) *wire.FleetReply {
+	states := s.node.GetCommittedStates(selection.Store)
 	reply := &wire.FleetReply{
-		Contacts: s.listContacts(), RestoredEpochs: s.node.GetRestoredStores(), Summaries: s.summarizeHeldStores(selection),
+		Contacts: s.listContacts(), RestoredEpochs: states.Restored, Summaries: s.summarizeStores(states),
 	}
 	maps.DeleteFunc(reply.Contacts, func(code chain.StoreCode, _ *wire.Contact) bool {
 		return !isSelected(selection, code)
@@ -34,35 +36,28 @@ func (s *Service) describeHeldStores(selection *wire.StoreSelection) *wire.Fleet
 	return reply
 }
 
-// summarizeHeldStores returns wire.FleetReply.Summaries.
-func (s *Service) summarizeHeldStores(selection *wire.StoreSelection) map[chain.StoreCode]*wire.Summary {
-	summaries, conflicts, catalog := map[chain.StoreCode]*wire.Summary{}, *s.node.GetConflicts(), s.node.GetCatalog()
-	restored := s.node.GetRestoredStores()
-	for shardCode, shard := range catalog.Placement.Shards {
-		snapshot := s.node.GetSnapshot(chain.ShardCode(shardCode))
-		if snapshot == nil || !slices.Contains(shard.ListMembers(), s.bundle.ID) {
+// summarizeStores returns wire.FleetReply.Summaries.
+func (s *Service) summarizeStores(states replica.CommittedStates) map[chain.StoreCode]*wire.Summary {
+	summaries, catalog := map[chain.StoreCode]*wire.Summary{}, s.node.GetCatalog()
+	for code, committed := range states.Summaries {
+		store := catalog.GetStore(code)
+		if store == nil { // A catalog after a total loss can have fewer stores.
 			continue
 		}
-		for index, code := range snapshot.GetStoreCodes() {
-			store := catalog.GetStore(code) // Nil if the snapshot has a newer catalog.
-			if store == nil || !isSelected(selection, code) {
-				continue
-			}
-			summary := clearing.AdjustSummary(snapshot.GetSummary(index), store)
-			if restored[code] > 0 { // The catalog's decisions are from before this restore.
-				summary = clearing.AddRestoreGap(snapshot.GetSummary(index), store)
-			}
-			gaps := slices.Clone(summary.GetGaps())
-			if days, found := conflicts[code]; found {
-				gaps = append(gaps, &wire.Gap{First: int32(days.First), Last: int32(days.Last), Reason: wire.Gap_SECOND_GATEWAY})
-			}
-			gaps = slices.DeleteFunc(gaps, isCleared)
-			summaries[code] = &wire.Summary{
-				Version: summary.GetVersion(), ReleasedThrough: summary.GetReleasedThrough(),
-				ChainRevision: summary.GetChainRevision(), Gaps: gaps, Withholding: summary.GetWithholding(),
-				PostedLate: &wire.PostedLate{AwaitingDays: summary.GetPostedLate().GetAwaitingDays()},
-				Caveats:    listLatestUnverified(summary.GetCaveats(), maxUnverifiedRanges+1),
-			}
+		summary := clearing.AdjustSummary(committed, store)
+		if states.Restored[code] > 0 { // The catalog's decisions are from before this restore.
+			summary = clearing.AddRestoreGap(committed, store)
+		}
+		gaps := slices.Clone(summary.GetGaps())
+		if days, found := states.Conflicts[code]; found {
+			gaps = append(gaps, &wire.Gap{First: int32(days.First), Last: int32(days.Last), Reason: wire.Gap_SECOND_GATEWAY})
+		}
+		gaps = slices.DeleteFunc(gaps, isCleared)
+		summaries[code] = &wire.Summary{
+			Version: summary.GetVersion(), ReleasedThrough: summary.GetReleasedThrough(),
+			ChainRevision: summary.GetChainRevision(), Gaps: gaps, Withholding: summary.GetWithholding(),
+			PostedLate: &wire.PostedLate{AwaitingDays: summary.GetPostedLate().GetAwaitingDays()},
+			Caveats:    listLatestUnverified(summary.GetCaveats(), maxUnverifiedRanges+1),
 		}
 	}
 	return summaries
@@ -90,7 +85,7 @@ func isCleared(gap *wire.Gap) bool { return gap.Reason.IsCleared() }
 // CountHeldProblems returns how many of this aggregator's stores have client.ProblemGaps and client.ProblemUnfinished.
 func (s *Service) CountHeldProblems() (gapCount, unfinishedCount int) {
 	catalog, now := s.node.GetCatalog(), time.Now()
-	for code, summary := range s.summarizeHeldStores(&wire.StoreSelection{}) {
+	for code, summary := range s.summarizeStores(s.node.GetCommittedStates(nil)) {
 		if len(summary.Gaps) > 0 {
 			gapCount++
 		}

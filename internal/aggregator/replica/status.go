@@ -70,6 +70,30 @@ func (n *Node) ListSilences() map[string]time.Duration {
 	return silences
 }
 
+// CommittedStates is what a replica has committed at one moment, which can be a cut ahead of its storage.
+type CommittedStates struct {
+	// Summaries has each store of which the node is a replica. It is nil for one without a state.
+	Summaries map[chain.StoreCode]*wire.Summary
+	Conflicts Conflicts
+	Restored  RestoredStores
+}
+
+// GetCommittedStates has only onlyStore in Summaries, unless that is nil.
+func (n *Node) GetCommittedStates(onlyStore *chain.StoreCode) CommittedStates {
+	states := CommittedStates{Conflicts: *n.conflicts, Restored: *n.GetRestoredStores()}
+	stores := n.stores
+	if onlyStore != nil {
+		stores = []*store{n.getStore(*onlyStore)}
+	}
+	states.Summaries = make(map[chain.StoreCode]*wire.Summary, min(len(stores), n.changes.Len()))
+	for _, s := range stores {
+		if s != nil {
+			states.Summaries[s.code] = s.committed
+		}
+	}
+	return states
+}
+
 // ShardStatus describes one shard of which this node is a replica.
 type ShardStatus struct {
 	Code       chain.ShardCode

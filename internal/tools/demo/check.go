@@ -118,7 +118,12 @@ func (r *Replay) checkQuery(ctx context.Context, aggregator *localcluster.Aggreg
 	}
 	analyst := client.NewAnalyst([]string{aggregator.HTTPAddress}, r.Cluster.AnalystToken)
 	defer analyst.Close()
-	result, err := analyst.Query(ctx, r.BuildQuery(client.DimensionStore, client.DimensionDay))
+	query := r.BuildQuery(client.DimensionStore, client.DimensionDay)
+	query.MinVersions = map[string]uint64{} // A replica shows a cut just before queries do.
+	for id, store := range expected {
+		query.MinVersions[id] = store.version
+	}
+	result, err := analyst.Query(ctx, query)
 	if err != nil {
 		return err
 	}

@@ -57,6 +57,17 @@ func (w *world) runSkippedCounter() {
 	w.isScripted, w.lossRate, w.delayRate = false, lossRate, delayRate
 }
 
+// Three replicas have the last version. Two of them lose it, and start together with the two that have missed it.
+func TestUnreadyMajorityOfFiveAnswersNoOldVersion(t *testing.T) {
+	runSeedCount(t, 4, func(seed uint64) *scheduler {
+		w := newWorld(rand.New(rand.NewPCG(seed, 26)), getCatalogs()[5], true)
+		w.runScript("connect g0 a; release g0; wait 1s; backup a b; kill d e; release g0; wait 2s")
+		w.runScript("kill g0 c; restore a b; start a b d e; wait 3s; start c g0")
+		w.runUntilConverged()
+		return w.scheduler
+	}, nil)
+}
+
 // Under an unsigned catalog five replicas use exclusion, as the previous release does. The signature ends that.
 func TestPromisesHoldWhileFiveReplicasEndExclusion(t *testing.T) {
 	runFewerSeeds(t, func(seed uint64) *scheduler {

@@ -40,7 +40,6 @@ var plantedBugs = []plantedBug{
 
 var plantedQuorumBugs = []plantedBug{
 	{"votes of any incarnations count together", "quorum/quorum.go", "return member == 0 ||", "return true ||"},
-	{"a quorum of sources need not be ready", "recovery.go", "&s.selectReady()&unbound", "&unbound"},
 }
 
 var plantedHandoverBugs = []plantedBug{
@@ -111,6 +110,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func TestPlantedQuorumBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestPromisesHoldWithFiveReplicas", plantedQuorumBugs)
+	requireFailures(t, "TestUnreadyMajorityOfFiveAnswersNoOldVersion", []plantedBug{
+		{"a quorum of sources need not be ready", "recovery.go", "&s.selectReady()&unbound", "&unbound"},
+	})
 }
 
 func TestPlantedHandoverBugsAreCaught(t *testing.T) {
