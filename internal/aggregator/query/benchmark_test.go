@@ -99,6 +99,7 @@ func loadBenchmarkChain(b *testing.B) benchmarkChain {
 		c.nodes[0].Coordinator = c.newCoordinator(c.nodes[0])
 	}
 	c.publishHours(0, 1, 6)
+	c.maintainParts()
 	return c
 }
 
@@ -154,6 +155,7 @@ func (c benchmarkChain) maintainSums() time.Duration {
 			if err := node.maintainShards(c.t.Context(), node.getRevision(), node.readMaintenanceTime()); err != nil {
 				c.t.Fatal(err)
 			}
+			time.Sleep(10 * time.Millisecond) // The Parts load meanwhile.
 		}
 	})
 }
@@ -178,10 +180,11 @@ func (c benchmarkChain) executePage(page *workload.Query) {
 	if err != nil || errors.Join(batch.Errors...) != nil {
 		c.t.Fatal(page.View, err, batch)
 	}
+	batch.Release()
 }
 
-// BenchmarkPage measures the CPU time of both mixes of pages, without a barrier, a network or encoding. The drain runs
-// a page after each group of stores has released an hour with its late returns, and times their publication too.
+// BenchmarkPage measures the CPU time of both mixes of pages, without a barrier, a network or encoding. In the drain,
+// every store releases an hour with its late returns during each -drain-pages pages. That also times their frames.
 func BenchmarkPage(b *testing.B) {
 	if _, err := budget.LimitMemory(); err != nil { // It also sets up the heap as in a node.
 		b.Fatal(err)
@@ -198,6 +201,7 @@ func BenchmarkPage(b *testing.B) {
 		schedule := c.model.NewSchedule(mix, benchmarkToday, 1)
 		var durations []time.Duration
 		var total time.Duration
+		ownerPageCount := 0
 		for b.Loop() {
 			beforePage(len(durations))
 			page := schedule.BuildDashboardQuery()
@@ -208,10 +212,14 @@ func BenchmarkPage(b *testing.B) {
 				return *benchmarkCohorts && (slices.Contains(q.GroupBy, "store") || len(q.Filter.Store) > 0)
 			})
 			var duration time.Duration
+			ownerCount := testutil.ToFloat64(c.nodes[0].metrics.ownerQueries)
 			pprof.Do(b.Context(), pprof.Labels("page", b.Name()), func(context.Context) {
 				duration = measureCPUTime(func() { c.executePage(page) })
 			})
 			durations, total = append(durations, duration), total+duration
+			if testutil.ToFloat64(c.nodes[0].metrics.ownerQueries) > ownerCount {
+				ownerPageCount++
+			}
 			if duration > *benchmarkSlowPage {
 				fmt.Println(duration, page.Describe())
 			}
@@ -220,26 +228,25 @@ func BenchmarkPage(b *testing.B) {
 		b.ReportMetric(float64(total)/float64(len(durations)), "ns/op")
 		b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "p50-ms")
 		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
+		b.ReportMetric(100*float64(ownerPageCount)/float64(len(durations)), "%-with-owners")
 	}
 	c.publishHours(0, 1, 1) // Most pages are read beside the changes of an hour.
-	c.nodes[0].AdvanceSums()
-	c.nodes[0].advanceGroups()
+	c.sealCuts()
 	for _, mix := range slices.Compact([]string{workload.PageMix, *benchmarkChainMix}) {
 		b.Run(mix, func(b *testing.B) { runPages(b, mix, func(int) {}) })
 	}
 	b.Run("drain", func(b *testing.B) {
-		groupCount := *benchmarkDrainPages | 1 // Odd, so that each group has stores of other shards.
-		var advanceTime, followTime time.Duration
+		const cutCount = 15 // Odd, so that each cut has stores of every shard.
+		var sealTime time.Duration
 		fmt.Printf("the maintenance after a storm took %s of CPU time\n", c.maintainSums())
+		pagesPerCut := max(1, *benchmarkDrainPages/cutCount)
 		runPages(b, workload.PageMix, func(index int) {
-			c.publishHours(index%groupCount, groupCount, 1)
-			advanceTime += measureCPUTime(c.nodes[0].AdvanceSums)
-			if index%125 == 0 { // That is maintenanceInterval at 500 pages a second.
-				followTime += measureCPUTime(c.nodes[0].advanceGroups)
+			if index%pagesPerCut == 0 {
+				c.publishHours(index/pagesPerCut%cutCount, cutCount, 1)
+				sealTime += measureCPUTime(c.sealCuts)
 			}
 		})
-		b.ReportMetric(advanceTime.Seconds()*1000*float64(groupCount)/float64(b.N), "advance-ms/storm")
-		b.ReportMetric(followTime.Seconds()*1000*float64(groupCount)/float64(b.N), "follow-ms/storm")
+		b.ReportMetric(sealTime.Seconds()*1000*float64(cutCount*pagesPerCut)/float64(b.N), "seal-ms/storm")
 	})
 }
 

@@ -72,9 +72,6 @@ func listRandomAnswers(t *testing.T, seed uint64) (answers []string) {
 	g.publishHistory()
 	for round := range 6 {
 		g.publishDoubts()
-		if round%2 == 1 {
-			g.prepareGroups(len(g.nodes) - 1)
-		}
 		for range 12 {
 			queries := g.drawBatch()
 			answer := g.describeBatch(0, queries)

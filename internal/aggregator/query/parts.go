@@ -1,8 +1,10 @@
 package query
 
 import (
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/aggregator/reader"
+	"github.com/storesum/storesum/internal/aggregator/reader/cohort"
 	"github.com/storesum/storesum/internal/aggregator/reader/image"
 )
 
@@ -20,10 +22,11 @@ type readerPart struct {
 // each group of queries.
 func (c *Coordinator) newReaderParts() []readerPart {
 	stores := image.New(image.Options{
-		GetTime: c.getTime, ListPresets: listPresetComparisons,
+		GetTime: c.getTime, ListPresets: layout.ListPresetComparisons,
 		OnFailure: func(err error) { c.logger.Debug("owners serve the lists of stores", "error", err) },
 	})
 	return []readerPart{
+		{c.newCohortPart(), func(view any) scan.ReaderSums { return (*scan.CohortSums)(view.(*cohort.View)) }},
 		{stores, func(view any) scan.ReaderSums { return scan.ImageSums{View: view.(*image.View)} }},
 	}
 }

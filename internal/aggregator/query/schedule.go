@@ -11,8 +11,8 @@ import (
 	"github.com/sourcegraph/conc"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
-	"github.com/storesum/storesum/internal/aggregator/sums"
 )
 
 const (
@@ -79,7 +79,13 @@ func (x *execution) scanShards(ctx context.Context, owned []ownedShard) (*shardR
 	}
 	permit.Release()
 	result.queueTime, permit = permit.QueueTime, budget.Permit{}
-	return result, x.runQueue(ctx, long, result.sums, nil)
+	err = x.runQueue(ctx, long, result.sums, nil)
+	for index, sums := range result.sums {
+		if x.jobs[index].omitsTotal && sums.table != nil {
+			sums.table.CancelTotal()
+		}
+	}
+	return result, err
 }
 
 // queueTasks plans the reads of each job, and sets its element of jobInputs.
@@ -90,9 +96,9 @@ func (x *execution) queueTasks(
 	for index := range comparisons {
 		comparisons[index].Reservation = x.reservation
 	}
-	plans, views := x.listPlans(), x.listViews(snapshots)
+	plans := x.listPlans()
 	for jobIndex, j := range x.jobs {
-		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons, views)
+		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons)
 		jobInputs[jobIndex] = inputs
 		for index := range inputs {
 			if sums.err == nil {
@@ -106,7 +112,12 @@ func (x *execution) queueTasks(
 			plans[jobIndex] = nil
 		}
 	}
+	openDoubts := func() (layout.Doubts, func()) {
+		view := x.newOwnerView(owned)
+		return view, view.Release
+	}
 	for _, group := range scan.GroupPlans(plans) {
+		group.OmitsTotal, group.OpenDoubts = x.jobs[group.Indexes[0]].omitsTotal, openDoubts
 		maxTaskCost := max(1, x.longScanCost/longScanTaskCount)
 		if tasks, cost := group.ListTasks(jobInputs[group.Indexes[0]], maxTaskCost); cost >= x.longScanCost {
 			long.addTasks(group, tasks, maxTaskCost/2)
@@ -127,14 +138,6 @@ func (x *execution) applyChainTime(owned []ownedShard) []ownedShard {
 	if chainTime == 0 && overdueThrough == 0 {
 		return owned
 	}
-	// Repeating the time of the last scan, where that changes no result, saves two moves of each replica group.
-	lastTime := x.lastChainTime.Load()
-	isAffected := func(j job) bool { return mayBeOpen(j.plan.Last, time.Unix(lastTime, 0)) }
-	if chainTime == 0 && !slices.ContainsFunc(x.jobs, isAffected) {
-		chainTime = lastTime
-	}
-	x.lastChainTime.Store(cmp.Or(chainTime, lastTime))
-	x.lastOverdue.Store(overdueThrough)
 	owned = slices.Clone(owned)
 	for index := range owned {
 		owned[index].snapshot = owned[index].snapshot.CopyAtTimes(chainTime, overdueThrough)
@@ -161,13 +164,13 @@ func (x *execution) findSpanCells(result *shardResult, owned []ownedShard) error
 
 // listShardInputs returns those of owned that p selects, without the unavailable stores.
 func (x *execution) listShardInputs(
-	p *scan.Plan, owned []ownedShard, comparisons []scan.ComparisonCache, views []*sums.View,
+	p *scan.Plan, owned []ownedShard, comparisons []scan.ComparisonCache,
 ) []scan.ShardInput {
 	inputs := make([]scan.ShardInput, 0, min(len(owned), len(p.Selection.Shards)))
 	for index, shard := range owned {
 		if stores := p.Selection.FindShard(shard.code); stores != nil {
 			inputs = append(inputs, scan.ShardInput{
-				Snapshot: shard.snapshot, Comparisons: &comparisons[index], View: views[index],
+				Snapshot: shard.snapshot, Comparisons: &comparisons[index],
 				Stores: x.revision.RemoveStores(stores, x.unavailable),
 			})
 		}
