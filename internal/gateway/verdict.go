@@ -134,9 +134,9 @@ func (a *arrival) checkWindow(instant time.Time) *Rejection {
 }
 
 // noteUnrepeatableRejection follows a new rejection of line. If that depends on the log or the catalog, a replay can
-// save the line after it has been entered again, so its day is marked. Without a confirmation, that includes a rejection
-// for its date. A void that waits needs no new entry, unless its original is the obstacle: a replay that lacks that one
-// refunds the void's own lines.
+// save the line after it has been entered again, so its day is marked. Without a confirmation, that includes a
+// rejection for its date. A void that waits needs no new entry, unless its original is the obstacle: a replay that
+// lacks that one refunds the void's own lines.
 func (e *engine) noteUnrepeatableRejection(member *batch, line *pos.Line, rejected *Rejection, arrived *arrival) {
 	isWaitingVoid := line.Type == pos.Void && rejected.Code == CodeInvalid &&
 		(rejected.originalDay == 0 || rejected.lacksOriginal || len(line.Items) == 0)

@@ -143,7 +143,8 @@ func damageRecord(files map[string][]byte, t *Transaction, random *rand.Rand) {
 
 // failCentral loses the central state, while the gateway is connected and can send it again.
 func (r *runner) failCentral(fault action, random *rand.Rand) (isInjected bool) {
-	if r.now < r.reconnectTime || r.isUnsynced || fault == faultOldCentral && len(r.snapshots) == 0 {
+	losesDisks := r.nextFault != nil && r.nextFault.Action == faultLostFold // That is failBothTiers.
+	if r.now < r.reconnectTime || r.isUnsynced || losesDisks || fault == faultOldCentral && len(r.snapshots) == 0 {
 		return false
 	}
 	r.central = Central{HasRestarted: true}
