@@ -67,3 +67,8 @@ The last large run had 600 new seeds, 2,782 takeovers and 120,376 checks of an e
 - Edits of the window, categories or privacy, removals, resolutions, and stored data of earlier releases.
 - Watched CSV, POSLog and totals files, which the watcher's own model has.
 - Property 4 excuses two windows before each permanent loss and one after, and every day up to a loss of both tiers.
+
+## After the deletion of lane recovery
+
+Of 1,000 new seeds, 13 failed. In 11 the model was wrong: it lost the central state and then the disks in one step, which is a documented disclosure, or it synced between a delivery and its release.
+Two remain, and fail before the deletion too. In seed 1549, `settle` releases an open hour in a lost push, and later sales fold that hour again. In seed 1661, a resubmitted conflict conflicts again after two damaged logs, and its day stays flagged.
