@@ -50,6 +50,8 @@ type RuleStatus struct {
 	Rule
 	Owner string `json:"owner"`
 	State string `json:"state"`
+	// Condition is that of a RuleThreshold, for people.
+	Condition string `json:"condition,omitempty"`
 	// Problem says why the rule is not active, or cannot be evaluated.
 	Problem string `json:"problem,omitempty"`
 }

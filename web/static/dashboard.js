@@ -1,6 +1,7 @@
 // The signed-in page: one view, one batch, and the panels that show its answer.
 
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
+import { AlertsPage } from './alerts.js';
 import { explainInvalidQuery, useResource } from './api.js';
 import { CoverageBanner } from './banner.js';
 import { decodeBatch } from './batch.js';
@@ -253,6 +254,7 @@ export function Dashboard() {
       </header>
       <${ResourceAlert} resource=${catalog ? listState : resource} showsDetail=${view.options.page === 'stores'} />`;
   }
+  if (view.options.page === 'alerts') return html`<${AlertsPage} ...${{ catalog, view, updateView }} />`;
   if (view.options.page === 'stores') return html`<${StoresPage} ...${{ catalog, view, updateView }} />`;
   return html`<${Report} ...${{ view, updateView, catalog, listState }} reloadCatalog=${resource.reload} />`;
 }

@@ -3,6 +3,7 @@
 import { useState } from 'preact/hooks';
 import { explainFailure, isRefusal, sendRequest } from './api.js';
 import { html } from './html.js';
+import { ReportSchedule } from './rules.js';
 import { formatRangeName, parseView, resolveRangeName } from './view.js';
 
 const FORMATS = { xlsx: 'Excel', csv: 'CSV', parquet: 'Parquet' };
@@ -13,7 +14,7 @@ const OBJECT_URL_LIFETIME_MS = 60_000;
  * Saves the result of query. The file's name has title, and then the range and status from the server's name.
  * @type {(query: Query, format: string, title: string) => Promise<void>}
  */
-async function downloadExport({ control, ...query }, format, title) {
+export async function downloadExport({ control, ...query }, format, title) {
   const { response, content } = await sendRequest({
     path: `v1/export?${new URLSearchParams({ format, ...(control && { control }) })}`,
     body: JSON.stringify(query),
@@ -56,11 +57,18 @@ function buildLink({ filter, from, to, ...fields }, rangeName) {
   return new URL(`v1/export?${parameters}`.replaceAll('%2C', ','), location.href).href;
 }
 
-/** @param {{ query: Query, catalog: Catalog, keepsDates?: boolean }} props */
-function RefreshLink({ query, catalog, keepsDates }) {
+/**
+ * Returns the view's named range if query has its dates, or an empty string.
+ * @type {(query: Query, catalog: Catalog) => string}
+ */
+function findRangeName(query, catalog) {
   const { range } = parseView(location.search).options;
-  const days = keepsDates ? undefined : resolveRangeName(range, catalog);
-  const rangeName = days?.from === query.from && days.to === query.to ? range : '';
+  const days = resolveRangeName(range, catalog);
+  return days?.from === query.from && days.to === query.to ? range : '';
+}
+
+/** @param {{ query: Query, rangeName: string }} props */
+function RefreshLink({ query, rangeName }) {
   const rangeText = rangeName ? formatRangeName(rangeName) : 'these dates';
   /** @param {ElementEvent<HTMLTextAreaElement>} event */
   const selectText = (event) => event.currentTarget.select();
@@ -91,6 +99,8 @@ export function ExportFormats({ title, query, catalog, keepsDates, onSaved }) {
   const buttons = Object.entries(FORMATS).map(
     ([format, text]) => html`<button data-format=${format} onClick=${() => startExport(format)}>${text}</button>`,
   );
-  return html`${buttons}<${RefreshLink} query=${wholeQuery} catalog=${catalog} keepsDates=${keepsDates} />
+  const rangeName = keepsDates ? '' : findRangeName(query, catalog);
+  return html`${buttons}<${RefreshLink} query=${wholeQuery} rangeName=${rangeName} />
+    ${!keepsDates && !query.control && html`<${ReportSchedule} query=${wholeQuery} ...${{ title, rangeName }} />`}
     <p class="note" role="status">${message}</p>`;
 }

@@ -164,15 +164,20 @@ export function resolveBoard(scope, catalog, hierarchy) {
   };
 }
 
-/** @type {(scope: Scope, filter: Filter, columns: string[]) => Query} */
-function buildQuery({ from, to, options }, filter, columns) {
+/** @type {(filter: Filter) => Query['filter']} */
+export function buildQueryFilter(filter) {
   const attributes = Object.entries(filter)
     .filter(([dimension]) => dimension.startsWith(ATTRIBUTE_PREFIX))
     .map(([dimension, values]) => [dimension.slice(ATTRIBUTE_PREFIX.length), values]);
-  const queryFilter = {
+  return {
     ...pickDimensions(filter, (dimension) => !dimension.startsWith(ATTRIBUTE_PREFIX)),
     attribute: attributes.length > 0 ? Object.fromEntries(attributes) : undefined,
   };
+}
+
+/** @type {(scope: Scope, filter: Filter, columns: string[]) => Query} */
+function buildQuery({ from, to, options }, filter, columns) {
+  const queryFilter = buildQueryFilter(filter);
   return { from, to, filter: queryFilter, columns, refund_basis: options.refund_basis, allow_partial: true };
 }
 

@@ -106,6 +106,7 @@ export function Toolbar(props) {
     <div class="toolbar-end">
       <button id="live" class=${isStale ? 'stale' : ''} aria-pressed=${isLive}
         onClick=${() => updateView({ live: isLive ? 'off' : 'on' })}>${isLive ? liveText : 'Paused'}</button>
+      <${PageLink} page="alerts" updateView=${updateView}>Alerts<//>
       <${PageLink} page="stores" updateView=${updateView}>Stores<//>
       <button class="plain" popovertarget="help">Help</button>
       <button class="plain" id="sign-out" onClick=${signOut}>Sign out</button>

@@ -1345,6 +1345,7 @@ components:
         webhooks: {type: array, items: {type: string}, description: Ids from the chain file.}
         owner: {type: string, readOnly: true}
         state: {type: string, enum: [active, paused, ended], readOnly: true}
+        condition: {type: string, readOnly: true, description: "That of a threshold, for people."}
         problem: {type: string, readOnly: true, description: "Why it is not active, or cannot be evaluated."}
     RuleList:
       type: object

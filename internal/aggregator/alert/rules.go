@@ -250,6 +250,9 @@ func (s *Service) describeRule(records *snapshot, rule *savedRule) (model.RuleSt
 	var saved progress
 	decodeRecord(s.Table.GetEntry(progressPrefix+rule.ID), &saved)
 	status := model.RuleStatus{Rule: rule.Rule, Owner: rule.Owner.Name, State: model.RuleActive, Problem: saved.Problem}
+	if rule.Kind == model.RuleThreshold {
+		status.Condition = formatCondition(&rule.Rule, describeColumn(&rule.Rule, s.Node.GetCatalog()))
+	}
 	_, err := s.authenticateOwner(rule.Owner)
 	switch {
 	case isTransient(err):

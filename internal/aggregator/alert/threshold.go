@@ -3,7 +3,6 @@ package alert
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -24,6 +23,13 @@ const shareStatistic = "_share_bp"
 
 func describeColumn(rule *model.Rule, catalog *chain.Catalog) export.Column {
 	return export.DescribeColumn(rule.Column, &rule.Query, catalog.GetCurrencyDecimals())
+}
+
+func formatCondition(rule *model.Rule, column export.Column) string {
+	if rule.Above != nil {
+		return column.Header + " is above " + column.FormatValue(*rule.Above)
+	}
+	return column.Header + " is below " + column.FormatValue(*rule.Below)
 }
 
 // needsCompleteRows reports whether missing data can make the rule's condition true. A like-for-like change leaves it
@@ -121,15 +127,14 @@ func judgeThreshold(e *evaluation, days cell.DayRange, column export.Column, r *
 		return
 	}
 	e.progress.setReported(period, mergeKeys(e.progress.Reported[period], keys))
-	direction, sign := "below", 1
+	sign := 1
 	if e.Above != nil {
-		direction, sign = "above", -1
+		sign = -1
 	}
 	slices.SortStableFunc(indexes, func(a, b int) int {
 		return sign * cmp.Compare(values[passedRows[a]], values[passedRows[b]])
 	})
-	summary := fmt.Sprintf("%s is %s %s, %s",
-		column.Header, direction, column.FormatValue(*cmp.Or(e.Above, e.Below)), formatDays(days))
+	summary := formatCondition(&e.Rule, column) + ", " + formatDays(days)
 	notification := buildNotification(days, summary, indexes, func(index int) model.Finding {
 		row := passedRows[index]
 		finding, names := model.Finding{Labels: map[string]string{}, Value: new(values[row])}, []string{}

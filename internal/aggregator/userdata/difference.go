@@ -20,25 +20,30 @@ const (
 	pageTimeout = 30 * time.Second
 )
 
-// buildPage returns the reply to a request that has bucketCount digests.
+// buildPage returns the reply to a request that has bucketCount digests. Pages ascend by bucket and then by key, so
+// each costs only the buckets that it has.
 func (s *tableState) buildPage(request *wire.UserData) *wire.UserData {
-	page, keys := &wire.UserData{Digest: s.digest, HasCaughtUp: s.hasCaughtUp, Entries: Entries{}}, s.getSortedKeys()
-	start, found := slices.BinarySearch(keys, request.AfterKey)
-	if found {
-		start++
+	page := &wire.UserData{Digest: s.digest, HasCaughtUp: s.hasCaughtUp, Entries: Entries{}}
+	var first uint64
+	if request.AfterKey != "" {
+		first = getBucket(request.AfterKey)
 	}
 	byteCount, lastKey := 0, ""
-	for _, key := range keys[start:] {
-		index := getBucket(key)
-		if s.buckets[index].digest == request.BucketDigests[index] {
+	for index := first; index < bucketCount; index++ {
+		b := &s.buckets[index]
+		if b.digest == request.BucketDigests[index] {
 			continue
 		}
-		if byteCount >= pageBytes {
-			page.AfterKey = lastKey
-			break
+		for _, key := range slices.Sorted(maps.Keys(b.entries)) {
+			if index == first && key <= request.AfterKey {
+				continue
+			}
+			if byteCount >= pageBytes {
+				page.AfterKey = lastKey
+				return page
+			}
+			page.Entries[key], byteCount, lastKey = b.entries[key], byteCount+len(key)+len(b.entries[key].Value), key
 		}
-		entry := s.buckets[index].entries[key]
-		page.Entries[key], byteCount, lastKey = entry, byteCount+len(key)+len(entry.Value), key
 	}
 	return page
 }
@@ -94,7 +99,7 @@ func (t *Table) fetchDifference(peerID string) (hasCaughtUp bool, err error) {
 		cancel()
 		maps.Copy(fetched, page.GetEntries())
 		hasCaughtUp = hasCaughtUp && page.GetHasCaughtUp() // The peer can restart between two pages.
-		if page.GetAfterKey() <= afterKey {
+		if page.GetAfterKey() == "" {
 			t.mergeEntries(fetched, false)
 			return hasCaughtUp, err
 		}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -28,11 +27,10 @@ type bucket struct {
 
 // tableState is immutable. Successive states share the buckets that a write has not changed.
 type tableState struct {
-	buckets       [bucketCount]bucket
-	digest        uint64
-	hasCaughtUp   bool
-	getEntries    func() Entries
-	getSortedKeys func() []string
+	buckets     [bucketCount]bucket
+	digest      uint64
+	hasCaughtUp bool
+	getEntries  func() Entries
 }
 
 // replacesEntry is a total order, in which a tombstone follows every value. held may be nil.
@@ -79,7 +77,6 @@ func (s *tableState) join(offered Entries) (next *tableState, changed Entries) {
 		next.digest += next.buckets[index].digest
 	}
 	next.getEntries = sync.OnceValue(func() Entries { return maps.Collect(next.iterateEntries) })
-	next.getSortedKeys = sync.OnceValue(func() []string { return slices.Sorted(maps.Keys(next.getEntries())) })
 	return next, changed
 }
 

@@ -193,6 +193,9 @@ func (s *session) replayOutage(ctx context.Context) error {
 	}
 	s.printProgress("  A query now has status %s and lists %d stores as behind",
 		result.Status, result.Coverage.Behind.Count())
+	if err := s.showOutageAlert(ctx); err != nil {
+		return err
+	}
 	s.printProgress("Region %s reconnects", region)
 	restoreLinks(offline)
 	return nil
