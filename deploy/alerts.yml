@@ -47,8 +47,14 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          runbook: docs/operators/runbook.md#a-certificate-or-backup-is-overdue
+          runbook: docs/operators/runbook.md#a-certificate-backup-or-notification-is-overdue
           summary: '"storesum backup" has not succeeded for over 2 days'
+      - alert: StoresumNotificationsWaiting
+        expr: min(storesum_alert_pending_seconds) > 3600
+        labels: {severity: warning}
+        annotations:
+          runbook: docs/operators/runbook.md#a-certificate-backup-or-notification-is-overdue
+          summary: An analyst's alert or report has not been delivered for an hour
       - alert: StoresumWritesWaiting
         expr: storesum_writes_wait_for_peer == 1
         for: 1m
@@ -141,7 +147,7 @@ groups:
         expr: storesum_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          runbook: docs/operators/runbook.md#a-certificate-or-backup-is-overdue
+          runbook: docs/operators/runbook.md#a-certificate-backup-or-notification-is-overdue
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
           action: Renew it as docs/operators/certificates.md describes.
       - alert: StoresumStoreCertificateExpiring
@@ -149,7 +155,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          runbook: docs/operators/runbook.md#a-certificate-or-backup-is-overdue
+          runbook: docs/operators/runbook.md#a-certificate-backup-or-notification-is-overdue
           summary: "A store's certificate expires in {{ $value | humanizeDuration }}"
           action: '"storesum status" names the stores, and says why a renewal fails.'
       - alert: StoresumQueriesRefused

@@ -153,8 +153,8 @@ func judgeDarkness(e *evaluation, today cell.Day, r *reading, stores selection) 
 		if count > len(indexes) {
 			summary += fmt.Sprintf(", %d in all", count)
 		}
-		// The version tells this outage of a region from its next one.
+		// The version tells this outage of a region from its next one, and the date does after a restore.
 		e.addNotification(buildNotification(cell.DayRange{First: today, Last: today}, summary, indexes, describe),
-			e.version, newKeys)
+			e.version, today, newKeys)
 	}
 }

@@ -49,12 +49,12 @@ type dispatcher struct {
 	// hasUnreachableServer may be due to this node's network.
 	hasUnreachableServer atomic.Bool
 	tenureStart          time.Time
-	// recordMutex orders the updates of a notification's deliveries.
-	recordMutex sync.Mutex
+	// recordLock orders the updates of a notification's deliveries.
+	recordLock channelLock
 }
 
 func newDispatcher(s *Service, group *sync.WaitGroup) *dispatcher {
-	return &dispatcher{Service: s, group: group}
+	return &dispatcher{Service: s, group: group, recordLock: make(channelLock, 1)}
 }
 
 func getNextAttemptTime(delivery model.Delivery) time.Time {
@@ -220,8 +220,8 @@ func (d *dispatcher) sendNotification(ctx context.Context, a *attempt, message *
 
 // saveAttempts changes only their own deliveries, of the notifications as they are now.
 func (d *dispatcher) saveAttempts(attempts []attempt) error {
-	d.recordMutex.Lock()
-	defer d.recordMutex.Unlock()
+	d.recordLock.acquire()
+	defer d.recordLock.release()
 	entries := userdata.Entries{}
 	for _, a := range attempts {
 		key := notificationPrefix + a.notification.ID

@@ -120,11 +120,18 @@ type snapshot struct {
 	ruleBytes, historyBytes, pendingBytes int
 }
 
+// channelLock is a mutex with a capacity of 1 that is held across a round trip. Under testing/synctest, the waiter for
+// a sync.Mutex would stop the clock.
+type channelLock chan struct{}
+
+func (l channelLock) acquire() { l <- struct{}{} }
+func (l channelLock) release() { <-l }
+
 // recordStore decodes the table, and orders this node's writes. It is safe for concurrent use.
 type recordStore struct {
 	table *userdata.Table
-	// writeMutex keeps two writes from being in flight at once, which would make the peers' digests differ from each.
-	writeMutex sync.Mutex
+	// writeLock keeps two writes from being in flight at once, which would make the peers' digests differ from each.
+	writeLock channelLock
 
 	cacheMutex sync.Mutex
 	decoded    map[*wire.UserEntry]any
@@ -220,9 +227,9 @@ func (s *recordStore) putEntries(entries userdata.Entries) error {
 		if len(batch) < maxEntriesPerWrite && remainingCount > 0 {
 			continue
 		}
-		s.writeMutex.Lock()
+		s.writeLock.acquire()
 		err := s.table.PutAll(batch)
-		s.writeMutex.Unlock()
+		s.writeLock.release()
 		if err != nil {
 			return err
 		}

@@ -45,10 +45,20 @@ type evaluation struct {
 
 func (e *evaluation) getToday() cell.Day { return e.clock.getDay(e.principal.GetScope(), 0) }
 
-// resolveRange returns the dates that the validated range name has on today.
-func (e *evaluation) resolveRange(name string, today cell.Day) cell.DayRange {
-	days, _ := e.principal.GetScope().Catalog.ResolveRange(name, today)
+// resolveRange returns the dates that the rule reads on today.
+func (e *evaluation) resolveRange(today cell.Day) cell.DayRange {
+	days, _ := e.principal.GetScope().Catalog.ResolveRange(cmp.Or(e.Query.Range, "yesterday"), today) // It is valid.
 	return days
+}
+
+// limitCatchUp skips the ranges from before maxCatchUpDays. It also returns from a later range, which only a wrong
+// clock reaches, and which would silence the rule until then.
+func (e *evaluation) limitCatchUp() {
+	today := e.getToday()
+	if day := e.progress.Day; day > today+2 && e.resolveRange(day-2).Last > e.resolveRange(today).Last {
+		e.progress.Day = today
+	}
+	e.progress.Day = max(e.progress.Day, today-maxCatchUpDays)
 }
 
 // addNotification adds notification, whose id derives from the rule and occurrence alone.
@@ -173,7 +183,7 @@ func (v *evaluator) planRound() (evaluations []*evaluation, groups map[string]*c
 		e := &evaluation{savedRule: rule, clock: clock}
 		evaluations = append(evaluations, e)
 		e.version, _ = decodeRecord(v.Table.GetEntry(progressPrefix+rule.ID), &e.progress)
-		e.progress.Day = max(e.progress.Day, rule.FirstDay)
+		e.progress.Day = cmp.Or(e.progress.Day, rule.FirstDay)
 		e.savedProgress, _ = json.Marshal(e.progress) // It has only encodable fields.
 		var err error
 		e.principal, err = v.authenticateOwner(rule.Owner)
@@ -183,7 +193,7 @@ func (v *evaluator) planRound() (evaluations []*evaluation, groups map[string]*c
 		case refusal.GetCode(err) == refusal.Forbidden:
 			e.progress.Day = max(e.progress.Day, cell.GetDay(clock.now.UTC())-1)
 		case err == nil && records.checkBacklog(rule.ID) == nil:
-			e.progress.Day = max(e.progress.Day, e.getToday()-maxCatchUpDays)
+			e.limitCatchUp()
 			for _, c := range ruleKinds[rule.Kind].listChecks(e) {
 				c.evaluation, e.progress.Problem = e, ""
 				firstErr = cmp.Or(firstErr, e.recordError(v.addCheck(groups, c)))

@@ -166,7 +166,7 @@ func (s *Service) SaveRule(
 	}
 	query := ruleKinds[rule.Kind].listChecks(e)[0].query
 	if rule.Kind == model.RuleReport { // Its check reads only the coverage.
-		query = buildDatedQuery(rule.Query, e.resolveRange(rule.Query.Range, saved.FirstDay))
+		query = buildDatedQuery(rule.Query, e.resolveRange(saved.FirstDay))
 	}
 	if err := s.restrictQuery(principal.GetScope(), &query); err != nil {
 		return err

@@ -21,25 +21,25 @@ const defaultDeadlineHours = 12
 
 // dueRange is the first range of a rule that has not been finished.
 type dueRange struct {
-	days cell.DayRange
-	// nextDay is the progress.Day that follows it.
-	nextDay        cell.Day
+	days           cell.DayRange
 	isPastDeadline bool
 }
 
 // findDueRange returns false if every range that has begun is finished.
-func (e *evaluation) findDueRange(name string) (due dueRange, found bool) {
-	due.days, due.nextDay = e.resolveRange(name, e.progress.Day), e.progress.Day+1
-	for e.resolveRange(name, due.nextDay) == due.days {
-		due.nextDay++
+func (e *evaluation) findDueRange() (due dueRange, found bool) {
+	if e.progress.Day > e.getToday() {
+		return due, false
 	}
+	days := e.resolveRange(e.progress.Day)
 	deadline := time.Duration(cmp.Or(e.DeadlineHours, defaultDeadlineHours)) * time.Hour
-	due.isPastDeadline = e.clock.getDay(e.principal.GetScope(), deadline) > due.days.Last
-	return due, e.progress.Day <= e.getToday()
+	return dueRange{days, e.clock.getDay(e.principal.GetScope(), deadline) > days.Last}, true
 }
 
 func (e *evaluation) finishRange(due dueRange) {
-	e.progress.Day, e.needsAnotherRound = due.nextDay, due.nextDay <= e.getToday()
+	for e.resolveRange(e.progress.Day) == due.days {
+		e.progress.Day++
+	}
+	e.needsAnotherRound = e.progress.Day <= e.getToday()
 }
 
 func checkReportRule(rule *model.Rule, catalog *chain.Catalog) error {
@@ -50,7 +50,7 @@ func checkReportRule(rule *model.Rule, catalog *chain.Catalog) error {
 // listReportChecks reads only the coverage, which every view of the same stores and dates shares. The workbook is
 // built at each delivery, so the table need not hold it.
 func listReportChecks(e *evaluation) []check {
-	due, found := e.findDueRange(e.Query.Range)
+	due, found := e.findDueRange()
 	if !found {
 		return nil
 	}
@@ -88,7 +88,7 @@ func hasClosedDay(coverage *model.Coverage) bool {
 }
 
 func listDeviationChecks(e *evaluation) []check {
-	due, found := e.findDueRange("yesterday")
+	due, found := e.findDueRange()
 	if !found {
 		return nil
 	}

@@ -25,7 +25,6 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/access"
-	"github.com/storesum/storesum/internal/aggregator/alert/notify"
 	"github.com/storesum/storesum/internal/aggregator/audit"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/signin"
@@ -49,6 +48,12 @@ type Node interface {
 	IsPeerResponsive(nodeID string) bool
 }
 
+// Sender is a notify.Sender, except in tests.
+type Sender interface {
+	SendEmail(_ context.Context, _ *chain.SMTP, recipient string, _ *model.Notification) error
+	SendWebhook(context.Context, *chain.Webhook, *model.Notification) error
+}
+
 // Config holds the dependencies of NewService. Every field but Registerer is required.
 type Config struct {
 	Node  Node
@@ -58,7 +63,7 @@ type Config struct {
 	Budget     *budget.Budget
 	Tokens     *access.Authenticator
 	StoreLists *storelist.Service
-	Sender     notify.Sender
+	Sender     Sender
 	Audit      *audit.Log
 	// GetTime decides which day is today, as for a query.
 	GetTime    func() time.Time
@@ -82,7 +87,7 @@ type Service struct {
 
 // NewService returns a Service, which evaluates and delivers only during Run.
 func NewService(config Config) *Service {
-	s := &Service{Config: config, store: recordStore{table: config.Table}}
+	s := &Service{Config: config, store: recordStore{table: config.Table, writeLock: make(channelLock, 1)}}
 	s.evaluationLease = lease{key: leasePrefix + "evaluation", nodeID: config.Node.GetID(), store: &s.store}
 	s.deliveryLease = lease{key: leasePrefix + "delivery", nodeID: config.Node.GetID(), store: &s.store}
 	factory := promauto.With(config.Registerer)

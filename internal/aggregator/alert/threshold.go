@@ -62,9 +62,10 @@ func checkThresholdRule(rule *model.Rule, catalog *chain.Catalog) error {
 // listThresholdChecks returns the check of the current period, which is the range's first date. An earlier period has
 // one too until it is complete, or for a day, since its last hours and its offline stores arrive later.
 func listThresholdChecks(e *evaluation) []check {
-	today, lastDay := e.getToday(), e.progress.Day
-	first := e.resolveRange(e.Query.Range, lastDay).First
-	for lastDay < today && e.resolveRange(e.Query.Range, lastDay+1).First == first {
+	today := e.getToday()
+	lastDay := min(e.progress.Day, today)
+	first := e.resolveRange(lastDay).First
+	for lastDay < today && e.resolveRange(lastDay+1).First == first {
 		lastDay++
 	}
 	maps.DeleteFunc(e.progress.Reported, func(period string, _ []uint64) bool { return period < first.String() })
@@ -85,7 +86,7 @@ func listThresholdChecks(e *evaluation) []check {
 }
 
 func buildThresholdCheck(e *evaluation, today cell.Day) check {
-	scope, days := e.principal.GetScope(), e.resolveRange(e.Query.Range, today)
+	scope, days := e.principal.GetScope(), e.resolveRange(today)
 	column := describeColumn(&e.Rule, scope.Catalog)
 	query := buildDatedQuery(e.Query, days)
 	query.Columns = []string{e.Column}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -95,7 +96,7 @@ func (s Sender) SendEmail(
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	client, err := s.newMailClient(server)
+	client, err := s.newMailClient(ctx, server)
 	if err != nil {
 		return err
 	}
@@ -106,20 +107,32 @@ func (s Sender) SendEmail(
 	return client.Send(message)
 }
 
-func (s Sender) newMailClient(server *chain.SMTP) (*mail.Client, error) {
+// newMailClient returns a client whose connection closes when ctx ends. The library leaves it open after a failed
+// handshake, and ignores ctx once it has dialed.
+func (s Sender) newMailClient(ctx context.Context, server *chain.SMTP) (*mail.Client, error) {
 	host, portText, _ := net.SplitHostPort(server.Address) // NewClient refuses an empty host and port 0.
 	port, _ := strconv.Atoi(portText)
-	options := []mail.Option{mail.WithPort(port), mail.WithTimeout(attemptTimeout), mail.WithoutRset()}
+	dial := new(net.Dialer).DialContext
+	options := []mail.Option{
+		mail.WithPort(port), mail.WithTimeout(attemptTimeout), mail.WithoutRset(),
+		mail.WithDialContextFunc(func(_ context.Context, network, address string) (net.Conn, error) {
+			connection, err := dial(ctx, network, address)
+			if err == nil {
+				context.AfterFunc(ctx, func() { connection.Close() })
+			}
+			return connection, err
+		}),
+	}
 	switch server.TLS {
 	case chain.SMTPNoTLS:
 		options = append(options, mail.WithTLSPolicy(mail.NoTLS))
 	case chain.SMTPImplicitTLS:
-		options = append(options, mail.WithSSL())
+		dial, options = new(tls.Dialer).DialContext, append(options, mail.WithSSL())
 	default:
 		options = append(options, mail.WithTLSPolicy(mail.TLSMandatory))
 	}
 	if server.Username != "" {
-		options = append(options, mail.WithSMTPAuth(mail.SMTPAuthAutoDiscover),
+		options = append(options, mail.WithOpportunisticSMTPAuth(mail.SMTPAuthPlain, mail.SMTPAuthLogin),
 			mail.WithUsername(server.Username), mail.WithPassword(s.SMTPPassword))
 	}
 	return mail.NewClient(host, options...)

@@ -73,15 +73,21 @@ func TestMailServerMustOfferATrustedCertificate(t *testing.T) {
 	plain := notifytest.StartMailServer(t, nil)
 	secure := notifytest.StartMailServer(t, &tls.Config{Certificates: source.TLS.Certificates})
 	otherName := strings.Replace(secure.Address, "127.0.0.1", "localhost", 1)
-	for address, expectsSuccess := range map[string]bool{secure.Address: true, plain.Address: false, otherName: false} {
+	for address, expectsSuccess := range map[string]bool{
+		secure.Address: true, secure.ImplicitTLSAddress: true, plain.Address: false, otherName: false,
+	} {
 		settings := &chain.SMTP{Address: address, Username: "storesum", From: "storesum@example.com"}
+		if address == secure.ImplicitTLSAddress {
+			settings.TLS = chain.SMTPImplicitTLS
+		}
 		err := sender.SendEmail(t.Context(), settings, "vi@example.com", &model.Notification{ID: "1"})
 		if (err == nil) != expectsSuccess {
 			t.Errorf("server %s gave the error %v, expected success: %t", address, err, expectsSuccess)
 		}
 	}
-	if messages := secure.ListMessages(); len(messages) != 1 || messages[0].Password != sender.SMTPPassword {
-		t.Errorf("the server has %+v, expected one message with the password", messages)
+	messages := secure.ListMessages()
+	if len(messages) != 2 || messages[0].Password != sender.SMTPPassword || messages[1].Password != sender.SMTPPassword {
+		t.Errorf("the server has %+v, expected two messages with the password", messages)
 	}
 }
 

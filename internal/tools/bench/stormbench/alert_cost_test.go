@@ -165,7 +165,8 @@ func BenchmarkAlertCost(b *testing.B) {
 	local := startIdleCluster(b, func(options *Options, localOptions *LocalOptions) {
 		localOptions.CoresPerAggregator, localOptions.UsesTLS = 0, false
 		localOptions.AggregatorFlags = []string{"--manual-clock", now.Format(time.RFC3339)}
-		options.ProfileDuration = *pageCostProfileDuration
+		options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, *pageCostProfileDuration
+		options.HasUnevenVersions = false
 	})
 	var ruleCount int
 	measurePhase := func(name string, runPhase func(b *testing.B)) {

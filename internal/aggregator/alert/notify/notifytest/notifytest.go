@@ -73,7 +73,8 @@ type Email struct {
 // MailServer is an SMTP server.
 type MailServer struct {
 	Inbox[Email]
-	Address string
+	// ImplicitTLSAddress is empty without a TLS configuration.
+	Address, ImplicitTLSAddress string
 }
 
 // StartMailServer offers STARTTLS and authentication if tlsConfig is not nil. The server runs until the test ends.
@@ -87,6 +88,14 @@ func StartMailServer(t testing.TB, tlsConfig *tls.Config) *MailServer {
 	server.TLSConfig = tlsConfig
 	go func() { _ = server.Serve(listener) }() // It ends at Close.
 	t.Cleanup(func() { server.Close() })
+	if tlsConfig != nil {
+		tlsListener, err := tls.Listen("tcp", "127.0.0.1:0", tlsConfig)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.ImplicitTLSAddress = tlsListener.Addr().String()
+		go func() { _ = server.Serve(tlsListener) }()
+	}
 	return s
 }
 
