@@ -59,6 +59,10 @@ func TestRuleSeesOnlyItsTokensStoresAndEndsWithIt(t *testing.T) {
 	oakID, millID := f.saveRule(oak, buildSalesRule()), f.saveRule(mill, buildSalesRule())
 	southID := f.saveRule(south, buildSalesRule())
 	darkID := f.saveRule(oak, client.Rule{Name: "Dark", Kind: client.RuleDark})
+	officeRule := client.Rule{
+		Name: "Dark", Kind: client.RuleDark, Query: client.Query{Filter: client.Filter{Store: []string{"N1"}}},
+	}
+	officeID := f.saveRule(f.analyst, officeRule)
 	f.waitForRound()
 	f.closeDay(2, 0, 21, 22)
 	f.waitForRound()
@@ -66,6 +70,7 @@ func TestRuleSeesOnlyItsTokensStoresAndEndsWithIt(t *testing.T) {
 	f.requireFindings(mill, millID, "Mill Park (S1): 120.00", "Mill Park (S1): 132.00")
 	f.requireFindings(south, southID, "Mill Park (S1): 120.00", "Mill Park (S1): 132.00")
 	f.requireFindings(oak, darkID)
+	f.requireFindings(f.analyst, officeID, formulaName+" (N1): no data since 2027-01-02 00:00 local time")
 	f.requireFindings(oak, millID)
 	f.requireSubstrings(oak.DeleteRule(t.Context(), millID), "no rule")
 

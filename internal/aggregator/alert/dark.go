@@ -68,6 +68,20 @@ func (r *reading) listOutages(now time.Time) []outage {
 	})
 }
 
+// selectOutages returns a new list. A manager's rule costs as little in a storm as on another day.
+func selectOutages(all []outage, stores selection) (outages []outage) {
+	if stores.isWhole {
+		return slices.Clone(all)
+	}
+	compareCode := func(o outage, code uint32) int { return cmp.Compare(o.store.Code, code) }
+	for _, code := range stores.codes {
+		if index, found := slices.BinarySearchFunc(all, code, compareCode); found {
+			outages = append(outages, all[index])
+		}
+	}
+	return outages
+}
+
 func (o outage) describeCause() string {
 	switch {
 	case o.isSilent:
@@ -113,12 +127,8 @@ func listDarkRegions(r *reading, stores selection, outages []outage, today cell.
 
 func judgeDarkness(e *evaluation, today cell.Day, r *reading, stores selection) {
 	latestSince := e.clock.now.Add(-time.Duration(cmp.Or(e.DarkHours, defaultDarkHours)) * time.Hour).Unix()
-	var outages []outage
-	for _, o := range r.listOutages(e.clock.now) {
-		if o.since <= latestSince && stores.contains(o.store.Code) {
-			outages = append(outages, o)
-		}
-	}
+	outages := slices.DeleteFunc(selectOutages(r.listOutages(e.clock.now), stores),
+		func(o outage) bool { return o.since > latestSince })
 	level, count := model.DimensionStore, len(outages)
 	getKey := func(index int) uint64 {
 		return xxh3.HashString(fmt.Sprint(outages[index].store.ID, " ", outages[index].isSilent, outages[index].since))

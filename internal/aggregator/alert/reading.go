@@ -25,11 +25,6 @@ type selection struct {
 	isWhole bool
 }
 
-func (s selection) contains(code uint32) bool {
-	_, found := slices.BinarySearch(s.codes, code)
-	return found
-}
-
 // filterCodes returns the members of stores that s has.
 func (s selection) filterCodes(stores model.StoreSet) []uint32 {
 	if s.isWhole {
