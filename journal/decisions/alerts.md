@@ -15,7 +15,7 @@ A state now shares its 512 buckets with the previous one, and a write saves only
 Those two changes were not timed apart from the rest. Pages of a difference first sorted every key of the table, and now sort one bucket.
 
 What remains: saving 10,000 rules took 31 ms of CPU each at 2,400 stores and 42 ms at 24,000, over three nodes, with the trial query and a round for each few rules.
-In the first round of a day, 30% of the profile is the rewriting of the 6 MB file after each 256 KiB. A log would end that, and was not worth a new format.
+In the first round of a day, 30% of the profile is the saving of the table, whose 6 MB are rewritten after each 256 KiB. A log would end that, and was not worth a new format.
 
 A workbook is not stored. It is built at each attempt, so it always follows the owner's present access, and a repeat can have newer data.
 
@@ -32,9 +32,9 @@ Delivery has a lease of its own, which a node passes on if it cannot reach a des
 
 ## No loss, and the same id
 
-The order is: the notification on a majority, the rule's progress, the attempt, its outcome. The first design wrote the first two at once, but a fetch that fails halfway keeps its pages, so a replica could have the progress alone.
+The order is: the notification on a majority, the rule's progress, the attempt, its outcome. The first plan was to write the first two at once, but a fetch that fails halfway keeps its pages, so a replica could have the progress alone.
 
-An id of rule and sequence number was wrong too. Two evaluators can find {A} and {A, B}; the receiver discards the second by its id, the greater progress wins, and B is lost. So the id hashes the new findings.
+An id of rule and sequence number failed on paper too. Two evaluators can find {A} and {A, B}; the receiver discards the second by its id, the greater progress wins, and B is lost. So the id hashes the new findings.
 The price is that A is then reported twice, under two ids.
 
 `alert.TestNoFindingIsLostThroughRandomFaults` runs three services on real tables, with lost messages, one-way cuts, crashes within a write, empty disks and a receiver that discards known ids. 150 seeds pass.
@@ -46,7 +46,7 @@ A dark store and a value that passes a limit and returns are states, not events.
 
 ## Missing data
 
-| Option for "sales are below X" | Result |
+| Option for "sales are below X" | Result, by reasoning |
 |---|---|
 | Judge what has arrived | 15 false alerts a day by store, and every store until its day closes |
 | Judge only complete rows | The total of a large chain is never judged |

@@ -20,6 +20,10 @@ func buildSalesRule(emails ...string) client.Rule {
 	}
 }
 
+func (f *fixture) addToken(name string, limit ...string) *client.Analyst {
+	return f.newAnalyst(f.runCommand(append([]string{"cluster", "add-token", name, "--output-dir", "."}, limit...)...))
+}
+
 func (f *fixture) waitForState(ruleID, expected string) {
 	f.Helper()
 	operator := f.newAnalyst(f.OperatorToken)
@@ -50,27 +54,17 @@ func (f *fixture) waitForRefusal(ruleID string) {
 func TestRuleSeesOnlyItsTokensStoresAndEndsWithIt(t *testing.T) {
 	t.Parallel()
 	f := startChain(t)
-	addToken := func(name string, limit ...string) *client.Analyst {
-		return f.newAnalyst(f.runCommand(append([]string{"cluster", "add-token", name, "--output-dir", "."}, limit...)...))
-	}
-	oak, mill := addToken("oak", "--store", "N2"), addToken("mill", "--store", "S1")
-	south := addToken("sam", "--region", "south")
+	oak, mill := f.addToken("oak", "--store", "N2"), f.addToken("mill", "--store", "S1")
+	south := f.addToken("sam", "--region", "south")
 	// The first two share one query.
 	oakID, millID := f.saveRule(oak, buildSalesRule()), f.saveRule(mill, buildSalesRule())
 	southID := f.saveRule(south, buildSalesRule())
-	darkID := f.saveRule(oak, client.Rule{Name: "Dark", Kind: client.RuleDark})
-	officeRule := client.Rule{
-		Name: "Dark", Kind: client.RuleDark, Query: client.Query{Filter: client.Filter{Store: []string{"N1"}}},
-	}
-	officeID := f.saveRule(f.analyst, officeRule)
 	f.waitForRound()
 	f.closeDay(2, 0, 21, 22)
 	f.waitForRound()
 	history := f.requireFindings(oak, oakID, "Oak Street (N2): 120.00", "Oak Street (N2): 126.00")
 	f.requireFindings(mill, millID, "Mill Park (S1): 120.00", "Mill Park (S1): 132.00")
 	f.requireFindings(south, southID, "Mill Park (S1): 120.00", "Mill Park (S1): 132.00")
-	f.requireFindings(oak, darkID)
-	f.requireFindings(f.analyst, officeID, formulaName+" (N1): no data since 2027-01-02 00:00 local time")
 	f.requireFindings(oak, millID)
 	f.requireSubstrings(oak.DeleteRule(t.Context(), millID), "no rule")
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
@@ -148,7 +149,16 @@ func (f *fixture) closeDay(day int, shopperCounts ...int) {
 
 func (f *fixture) setClock(instant time.Time) {
 	f.now = instant
-	f.requireNoError(f.SetAggregatorClock(f.Context(), instant))
+	f.requireNoError(f.SetAggregatorClock(f.Context(), instant)) // It skips a node that is slow.
+	for _, aggregator := range f.Aggregators {
+		if aggregator.GetPID() != 0 {
+			endpoint := client.NewEndpoint(aggregator.HTTPAddress, f.OperatorToken)
+			f.waitUntil(func() error {
+				return endpoint.Call(f.Context(), http.MethodPost, "/v1/clock", map[string]time.Time{"time": instant}, nil)
+			})
+			endpoint.Close()
+		}
+	}
 }
 
 // setPartitioned cuts or restores every link of the aggregator at index.

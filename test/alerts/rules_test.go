@@ -60,33 +60,39 @@ func TestThresholdJudgesOnlyWhatHasArrived(t *testing.T) {
 func TestDarkStoreIsReportedOnceForEachOutage(t *testing.T) {
 	t.Parallel()
 	f := startChain(t)
-	stores := f.saveRule(f.analyst, client.Rule{Name: "Stores", Kind: client.RuleDark})
-	regions := f.saveRule(f.analyst, client.Rule{
-		Name: "Regions", Kind: client.RuleDark, Query: client.Query{GroupBy: []string{client.DimensionRegion}},
-	})
-	longOutages := f.saveRule(f.analyst, client.Rule{Name: "Long", Kind: client.RuleDark, DarkHours: 30})
+	// The clock moves before the stores, which would otherwise have a wrong one. So each is a day late for a moment.
+	rule := client.Rule{Name: "Dark", Kind: client.RuleDark, DarkHours: 30}
+	oak, mill := f.addToken("oak", "--store", "N2"), f.addToken("mill", "--store", "S1")
+	stores, oakID, millID := f.saveRule(f.analyst, rule), f.saveRule(oak, rule), f.saveRule(mill, rule)
+	rule.Query.GroupBy = []string{client.DimensionRegion}
+	regions := f.saveRule(f.analyst, rule)
 	const outage = "Mill Park (S1): no data since 2027-01-0%d 00:00 local time"
-	f.closeDay(2, usualShoppers, usualShoppers, 0)
-	f.waitForRound()
-	f.waitForRound()
-	f.requireFindings(f.analyst, stores, fmt.Sprintf(outage, 2))
-	f.closeStoreDay(f.Gateways[2], 2, usualShoppers)
-	f.waitForRound()
-	f.closeDay(3, usualShoppers, usualShoppers, 0)
-	f.waitForRound()
-	f.requireFindings(f.analyst, stores, fmt.Sprintf(outage, 2), fmt.Sprintf(outage, 3))
+	var outages []string
+	for _, firstDay := range []int{2, 4} {
+		for _, day := range []int{firstDay, firstDay + 1} {
+			f.requireFindings(f.analyst, stores, outages...)
+			f.setClock(getInstant(day+1, 0, 30))
+			f.closeDay(day, usualShoppers, usualShoppers, 0)
+			f.waitForRound()
+		}
+		outages = append(outages, fmt.Sprintf(outage, firstDay))
+		f.closeStoreDay(f.Gateways[2], firstDay, usualShoppers)
+		f.closeStoreDay(f.Gateways[2], firstDay+1, usualShoppers)
+		f.waitForRound()
+	}
+	f.requireFindings(f.analyst, stores, outages...)
+	f.requireFindings(mill, millID, outages...)
 	f.requireFindings(f.analyst, regions, "South: 1 of 1 store", "South: 1 of 1 store")
-	f.requireFindings(f.analyst, longOutages)
+	f.requireFindings(oak, oakID)
 
 	// N2 is connected, and its tills send nothing.
-	f.closeStoreDay(f.Gateways[2], 3, usualShoppers)
-	_, err := f.Gateways[1].SetClock(t.Context(), getInstant(4, 12, 10))
+	f.setClock(getInstant(6, 12, 0))
+	_, err := f.Gateways[1].SetClock(t.Context(), getInstant(6, 12, 10))
 	f.requireNoError(err)
 	_, err = f.Gateways[1].Settle(t.Context())
 	f.requireNoError(err)
-	f.setClock(getInstant(4, 12, 0))
 	f.waitForRound()
-	f.requireFindings(f.analyst, longOutages, "Oak Street (N2): no transactions in hours that usually have some")
+	f.requireFindings(oak, oakID, "Oak Street (N2): no transactions in hours that usually have some")
 }
 
 // readWorkbook returns the text of all cells, and fails the test on a formula.

@@ -78,6 +78,8 @@ type Service struct {
 	evaluationLease, deliveryLease lease
 	index                          atomic.Pointer[catalogIndex]
 
+	// signInLock is held while sign-ins are being saved, and signInMutex guards unsavedSignIns.
+	signInLock     channelLock
 	signInMutex    sync.Mutex
 	unsavedSignIns map[string]*signin.Identity // By subject.
 
@@ -88,6 +90,7 @@ type Service struct {
 // NewService returns a Service, which evaluates and delivers only during Run.
 func NewService(config Config) *Service {
 	s := &Service{Config: config, store: recordStore{table: config.Table, writeLock: make(channelLock, 1)}}
+	s.signInLock = make(channelLock, 1)
 	s.evaluationLease = lease{key: leasePrefix + "evaluation", nodeID: config.Node.GetID(), store: &s.store}
 	s.deliveryLease = lease{key: leasePrefix + "delivery", nodeID: config.Node.GetID(), store: &s.store}
 	factory := promauto.With(config.Registerer)

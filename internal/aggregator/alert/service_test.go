@@ -247,7 +247,9 @@ func (w *world) saveRule(name string, stores ...string) {
 	if err == nil {
 		err = service.SaveRule(w.t.Context(), nil, principal, model.Rule{
 			ID: fmt.Sprintf("%016s", name), Name: name, Kind: model.RuleThreshold, Column: "units", Above: new(int64(0)),
-			Query:  model.Query{Range: "yesterday", GroupBy: []string{model.DimensionStore}, Filter: model.Filter{Store: stores}},
+			Query: model.Query{
+				Range: "yesterday", GroupBy: []string{model.DimensionStore}, Filter: model.Filter{Store: stores},
+			},
 			Emails: []string{"vi@example.com"}, Webhooks: []string{"hook"},
 		})
 	}
@@ -369,7 +371,8 @@ func TestEvictionKeepsPendingNotifications(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		store := &w.nodes[0].service.store
 		countBefore, err := len(store.getSnapshot().notifications), store.evictHistory(0)
-		if kept := store.getSnapshot().notifications; err != nil || countBefore != 2 || len(kept) != 1 || !kept[0].isPending() {
+		kept := store.getSnapshot().notifications
+		if err != nil || countBefore != 2 || len(kept) != 1 || !kept[0].isPending() {
 			t.Errorf("%d of %d notifications are kept, error %v; expected the pending one of 2", len(kept), countBefore, err)
 		}
 	})

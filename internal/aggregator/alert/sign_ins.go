@@ -26,7 +26,10 @@ func (s *Service) RecordSignIn(identity *signin.Identity) {
 }
 
 // saveSignIns saves the groups of all users, not only of owners: a session with earlier groups can create a rule.
+// It returns nil once every earlier RecordSignIn is saved.
 func (s *Service) saveSignIns() error {
+	s.signInLock.acquire()
+	defer s.signInLock.release()
 	s.signInMutex.Lock()
 	identities := s.unsavedSignIns
 	s.unsavedSignIns = nil

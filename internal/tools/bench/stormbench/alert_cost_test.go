@@ -106,7 +106,9 @@ func (l *Local) saveRules(b *testing.B) (ruleCount int) {
 			analyst := client.NewAnalyst(l.cluster.ListHTTPAddresses(), token)
 			defer analyst.Close()
 			for index := 0; err == nil && index < len(owner.rules); index++ {
-				err = localcluster.WaitUntil(b.Context(), func() error { return analyst.SaveRule(b.Context(), &owner.rules[index]) })
+				err = localcluster.WaitUntil(b.Context(), func() error {
+					return analyst.SaveRule(b.Context(), &owner.rules[index])
+				})
 			}
 			return err
 		})
