@@ -188,6 +188,7 @@ func TestCohortsEqualTheOwners(t *testing.T) {
 				adjustForDoubts(g, catalog)
 				catalog.HourlyRetentionDays = pick(g, 400, 400, 30, 35)
 			})
+			g.cuts.keepsUnavailableStates = seed%4 < 2
 			queryCount, ownerCount := 0, 0
 			for round := range 12 {
 				nodeIndex := pick(g, 0, len(g.nodes)-1)

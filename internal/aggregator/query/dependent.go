@@ -56,10 +56,14 @@ func (r *batchRun) narrowEntry(entry, source *batchEntry) {
 		*entry = batchEntry{digest: entry.digest, err: source.err}
 		return
 	}
-	ids := source.result.GetDimension(model.DimensionStore).Compact().Labels
-	stores := make([]chain.StoreCode, 0, len(ids))
-	for _, id := range ids {
-		code := r.revision.Index.Stores[id]
+	column := source.result.GetDimension(model.DimensionStore)
+	ranks := slices.Compact(slices.Sorted(slices.Values(column.Codes)))
+	stores := make([]chain.StoreCode, 0, len(ranks))
+	for _, rank := range ranks {
+		if rank == model.NullCode {
+			continue
+		}
+		code := r.revision.Index.Stores[column.Labels[rank]]
 		if entry.stores.StoreSet.Contains(code) && !r.cuts.Unavailable.Contains(code) {
 			stores = append(stores, code)
 		}

@@ -12,7 +12,7 @@
 //
 //	coordinator.go, batch.go, dependent.go  plan the queries, and run up to two rounds
 //	cuts.go, confirmation.go, tag.go        confirm the cuts, and decide whether the answer has changed
-//	round.go, parts.go                      take from the reader's Parts the sums that they have
+//	round.go, parts.go, retained_stores.go  take from the reader's Parts the sums that they have
 //	execution.go, router.go, gather.go      assign the rest to replicas, hedge, and merge the outcomes
 //	peer.go, peer_server.go                 carry an assignment to another node
 //	local.go, schedule.go, left_out.go      find the cuts on a replica, and run the scan's tasks

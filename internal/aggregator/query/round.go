@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
@@ -30,26 +31,36 @@ func (r *batchRun) runRound(ctx context.Context, jobs []job) ([]jobSums, error) 
 			plans[index] = jobs[index].plan
 		}
 	}
-	var remaining []int
+	// The sums of the jobs in excessive still have the retained stores.
+	var remaining, excessive []int
 	openDoubts := func() (layout.Doubts, func()) { return r.view, func() {} }
 	for _, group := range scan.GroupPlans(plans) {
 		group.OpenDoubts = openDoubts
-		switch err := r.scanParts(ctx, group, jobs, sums); {
-		case errors.Is(err, scan.ErrDeclined):
-			remaining = append(remaining, group.Indexes...)
-			if err := r.scanRankingTotal(ctx, group, jobs, sums); err != nil {
-				return nil, err
+		err := r.scanParts(ctx, group, r.getReaderInput(), jobs, sums)
+		if errors.Is(err, scan.ErrDeclined) {
+			err = r.scanWithRetainedStores(ctx, group, jobs, sums)
+			if err == nil {
+				excessive = append(excessive, group.Indexes...)
 			}
-		case err != nil:
+		}
+		if errors.Is(err, scan.ErrDeclined) {
+			remaining, err = append(remaining, group.Indexes...), r.scanRankingTotal(ctx, group, jobs, sums)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	r.metrics.countQueries(len(jobs)-len(remaining), len(remaining))
-	if len(remaining) > 0 {
-		slices.Sort(remaining)
-		if err := r.gatherFromOwners(ctx, jobs, remaining, sums); err != nil {
-			return nil, err
-		}
+	if err := r.subtractRetainedStores(ctx, jobs, excessive, sums); err != nil {
+		return nil, err
+	}
+	slices.Sort(remaining)
+	gathered, err := r.gatherFromOwners(ctx, jobs, remaining, r.cuts.Unavailable)
+	if err != nil {
+		return nil, err
+	}
+	for position := range gathered {
+		sums[remaining[position]].merge(gathered[position])
 	}
 	// Each set takes a bit for every store of the chain, so only the first job of a scope computes it.
 	for index := range sums {
@@ -83,12 +94,13 @@ func (r *batchRun) prepareJob(jobs []job, index int, sums *jobSums) error {
 }
 
 // scanParts sets the sums of group from the first Part that can, or returns scan.ErrDeclined.
-func (r *batchRun) scanParts(ctx context.Context, group *scan.Group, jobs []job, sums []jobSums) error {
+func (r *batchRun) scanParts(
+	ctx context.Context, group *scan.Group, input *scan.ReaderInput, jobs []job, sums []jobSums,
+) error {
 	needsOwners := func(index int) bool { return jobs[index].needsLeftOut || jobs[index].hasSpanCells }
 	if slices.ContainsFunc(group.Indexes, needsOwners) {
 		return scan.ErrDeclined
 	}
-	input := r.getReaderInput()
 	for _, part := range input.Sums {
 		if !part.CanScanGroup(group, input) {
 			continue
@@ -133,11 +145,16 @@ func (r *batchRun) scanRankingTotal(ctx context.Context, group *scan.Group, jobs
 	return err
 }
 
-// gatherFromOwners adds the sums of the jobs at indexes.
-func (r *batchRun) gatherFromOwners(ctx context.Context, jobs []job, indexes []int, sums []jobSums) error {
+// gatherFromOwners returns the sums of the jobs at indexes without the omitted stores, or nil if that leaves no store.
+func (r *batchRun) gatherFromOwners(
+	ctx context.Context, jobs []job, indexes []int, omitted model.StoreSet,
+) ([]jobSums, error) {
+	if len(indexes) == 0 {
+		return nil, nil
+	}
 	x := &execution{
 		Coordinator: r.Coordinator, revision: r.revision, reservation: r.reservation, jobs: make([]job, len(indexes)),
-		cutIDs: r.cuts.IDs, unavailable: r.cuts.Unavailable, isFollowUp: r.hasAskedOwners,
+		cutIDs: r.cuts.IDs, unavailable: omitted, isFollowUp: r.hasAskedOwners,
 	}
 	for position, index := range indexes {
 		x.jobs[position] = jobs[index]
@@ -151,15 +168,9 @@ func (r *batchRun) gatherFromOwners(ctx context.Context, jobs []job, indexes []i
 	gathered := x.gatherShards(ctx, shards, nil)
 	r.timing.Queue += gathered.queueTime
 	if ctx.Err() != nil {
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
-	if err := r.checkGathered(gathered); err != nil {
-		return err
-	}
-	for position, gatheredSums := range gathered.sums {
-		sums[indexes[position]].merge(gatheredSums)
-	}
-	return nil
+	return gathered.sums, r.checkGathered(gathered)
 }
 
 func (x *execution) hasAvailableStore(selection *layout.Selection, shard chain.ShardCode) bool {

@@ -2,6 +2,7 @@ package coverage
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,33 +25,55 @@ func (v *View) HashTime(scope *layout.Scope, now ChainTime) (digest uint64) {
 		lastEnd = max(lastEnd, end)
 		digest += hashWords(int64(c.Index), convertToWord(end <= now.GetLatest()))
 	}
-	currentCount := 0
-	// The order of the cohorts differs between nodes, so their hashes are added.
-	for _, c := range v.getIndex().progress {
-		index := c.key.calendar.Index
-		if index >= len(b.zones) || len(b.zones[index].ranges) == 0 {
+	// The order of the cohorts differs between nodes, so their hashes are added. One cohort stands for all that have the
+	// same effect, which saves the search for a selected store in most of them.
+	effects, hasCurrentStore, hasStoreBehind := make([]progressEffect, 0, 64), false, false
+	for index := range v.getIndex().progress {
+		c := &v.index.progress[index]
+		if zone := c.key.calendar.Index; zone >= len(b.zones) || len(b.zones[zone].ranges) == 0 {
 			continue
 		}
-		storeCount := c.stores.CountIn(doubts.available)
-		if storeCount == 0 {
+		effect := b.findEffect(&c.key)
+		if slices.Contains(effects, effect) || !c.stores.Overlaps(doubts.available) {
 			continue
 		}
-		zone := &b.zones[index]
-		unreleased := c.key.findFirstUnreleased(zone)
+		effects = append(effects, effect)
+		hasCurrentStore, hasStoreBehind = hasCurrentStore || !effect.isBehind, hasStoreBehind || effect.isBehind
 		switch {
-		case now.getPlausibleRelease(c.key.released) != c.key.released: // Its stores count one by one, from their openings.
-			digest += hashWords(int64(index), c.key.released, now.Clock, now.Median)
-		case unreleased >= zone.overdueEnd:
-			currentCount += storeCount
-			isOverdue := c.key.isOverdue(zone, getRevisableSeconds(v.layout))
-			digest += hashWords(int64(index), c.key.released, c.key.openedAt, c.key.closedAt,
-				min(now.findThrough(unreleased), lastEnd), convertToWord(isOverdue))
+		case effect.isImplausible: // Its stores count one by one, from their openings.
+			digest += hashWords(int64(effect.zone), effect.released, now.Clock, now.Median)
+		case !effect.isBehind:
+			digest += hashWords(int64(effect.zone), effect.unreleased, effect.released, effect.openedAt, effect.closedAt,
+				min(now.findThrough(effect.unreleased), lastEnd))
 		}
 	}
-	if currentCount < scope.Selection.StoreCount { // A part without a current store is through the median.
+	if hasStoreBehind || !hasCurrentStore { // A part without a current store is through the median.
 		digest += hashWords(min(now.Median, lastEnd))
 	}
 	return digest
+}
+
+// progressEffect is what a cohort contributes to the coverage of one scope. It is the same for all that are behind.
+type progressEffect struct {
+	zone       int
+	unreleased int64
+	// The next three identify a cohort that is overdue or implausible.
+	released, openedAt, closedAt int64
+	isBehind, isImplausible      bool
+}
+
+func (b *coverageBuilder) findEffect(p *progress) progressEffect {
+	zone := &b.zones[p.calendar.Index]
+	effect := progressEffect{zone: p.calendar.Index, unreleased: p.findFirstUnreleased(zone)}
+	switch {
+	case b.now.getPlausibleRelease(p.released) != p.released:
+		return progressEffect{zone: effect.zone, released: p.released, isImplausible: true}
+	case effect.unreleased < zone.overdueEnd:
+		return progressEffect{isBehind: true}
+	case p.isOverdue(zone, getRevisableSeconds(b.layout)):
+		effect.released, effect.openedAt, effect.closedAt = p.released, p.openedAt, p.closedAt
+	}
+	return effect
 }
 
 func hashWords(words ...int64) uint64 {

@@ -251,6 +251,15 @@ func (t *Table) Merge(other *Table) {
 	other.Release()
 }
 
+// Negate changes the sign of every sum, so that Merge subtracts t.
+func (t *Table) Negate() {
+	for _, values := range [...][]int64{t.totals, t.values} {
+		for index, value := range values {
+			values[index] = -value
+		}
+	}
+}
+
 func addVector(target, source []int64) {
 	target = target[:len(source)]
 	for index, value := range source {
