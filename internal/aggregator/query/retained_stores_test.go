@@ -15,7 +15,9 @@ func TestRestoredStoresAreSubtractedFromTheCohorts(t *testing.T) {
 			g := newCohortGenerator(t, seed, nil)
 			g.cuts.keepsUnavailableStates = true
 			g.refreshCohorts(0)
-			for range 3 {
+			for range 6 {
+				queries := g.drawPresetPage()
+				expected := g.checkPage(0, queries, nil)
 				for _, code := range g.Perm(len(g.stores))[:pick(g, 1, 2, len(g.stores)/2)] {
 					if g.nodes[0].getRevision().StoreLayouts[code].IndexInShard == 0 {
 						continue // A shard without any available store has no cut.
@@ -24,7 +26,10 @@ func TestRestoredStoresAreSubtractedFromTheCohorts(t *testing.T) {
 						node.unavailable.Store(chain.StoreCode(code), nil)
 					}
 				}
-				g.requireCohortPages("a restore")
+				assertEqual(t, g.checkPage(0, queries, nil), expected)
+				for _, node := range g.nodes {
+					node.unavailable.Clear()
+				}
 			}
 		})
 	}

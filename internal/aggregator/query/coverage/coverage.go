@@ -39,6 +39,7 @@ type Answer struct {
 // ComputeCoverage sets the status and the scalar coverage of each result, and returns the union of their store lists.
 // Those stay valid after Release.
 func (v *View) ComputeCoverage(answers []Answer, now ChainTime) StoreLists {
+	v.behindCohorts = v.behindCohorts[:0]
 	lists, gaps := StoreLists{Unavailable: v.unavailable}, gapCollector{View: v, first: cell.MaxDay}
 	for index := range answers {
 		gaps.first = min(gaps.first, answers[index].Scope.First)
@@ -66,24 +67,22 @@ func (v *View) ComputeCoverage(answers []Answer, now ChainTime) StoreLists {
 			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated
 	}
 	lists.UnverifiedDays = v.listUnverifiedDays(answers, lists.Unverified)
-	lists.BehindSince, lists.Gaps = v.listBehindSince(lists.Behind, now), gaps.listGroups()
+	lists.BehindSince, lists.Gaps = v.listBehindSince(lists.Behind), gaps.listGroups()
 	return lists
 }
 
 // listBehindSince returns model.Coverage.BehindSince. It reads cohorts, since a store's status costs two cache misses.
-func (v *View) listBehindSince(behind model.StoreSet, now ChainTime) []int64 {
+func (v *View) listBehindSince(behind model.StoreSet) []int64 {
 	// earlierCounts holds, by word, the number of stores in the words before it.
 	earlierCounts, count := v.words.Allocate(len(behind))[:0], 0
 	for _, word := range behind {
 		earlierCounts, count = append(earlierCounts, uint64(count)), count+bits.OnesCount64(word)
 	}
 	times, mask := make([]int64, count), storeset.NewMask(behind)
-	for index := 0; index < len(v.getIndex().progress) && count > 0; index++ {
-		c := &v.index.progress[index]
+	for _, c := range v.behindCohorts {
 		v.codes = c.stores.AppendCodes(v.codes[:0], mask)
-		released := now.getPlausibleRelease(c.key.released)
 		for _, code := range v.codes {
-			times[int(earlierCounts[code/64])+bits.OnesCount64(behind[code/64]&(1<<(code%64)-1))] = released
+			times[int(earlierCounts[code/64])+bits.OnesCount64(behind[code/64]&(1<<(code%64)-1))] = c.key
 		}
 	}
 	return times
@@ -192,7 +191,9 @@ func (b *coverageBuilder) addProgress(c cohort[progress]) {
 	zone := &b.zones[c.key.calendar.Index]
 	unreleased := c.key.findFirstUnreleased(zone)
 	if unreleased < zone.overdueEnd {
-		b.hasListedStore = c.stores.AddTo(&b.lists.Behind, b.available) || b.hasListedStore
+		if c.stores.AddTo(&b.lists.Behind, b.available) {
+			b.hasListedStore, b.behindCohorts = true, append(b.behindCohorts, cohort[int64]{c.key.released, c.stores})
+		}
 		return
 	}
 	if (!b.hasCurrentStore || unreleased < b.firstUnreleased) && c.stores.Overlaps(b.available) {

@@ -27,6 +27,8 @@ type View struct {
 	// These buffers belong to ComputeCoverage.
 	zones []zoneTimes
 	codes []uint32
+	// behindCohorts has the stores that are behind, by the time of their last release.
+	behindCohorts []cohort[int64]
 }
 
 // scopeDoubts holds what the queries of a batch with the same stores and ranges share.
@@ -59,7 +61,8 @@ func (v *View) Release() {
 		*s = scopeDoubts{ranges: s.ranges[:0], flagged: s.flagged}
 	}
 	v.words.Reset()
-	*v = View{scopes: v.scopes[:0], words: v.words, zones: v.zones, codes: v.codes}
+	clear(v.behindCohorts)
+	*v = View{scopes: v.scopes[:0], words: v.words, zones: v.zones, codes: v.codes, behindCohorts: v.behindCohorts[:0]}
 	viewPool.Put(v)
 }
 
