@@ -119,10 +119,11 @@ func (r *runner) repeatUntilCopied(request func() (gateway.IngestReport, error))
 	if errors.Is(err, gateway.ErrMarkNotCopied) {
 		// The checker takes each version for a release of all that was received, and a release ends the announcement.
 		RequireValue(r.gateway.SetManualClock(StartTime.Add(r.now)))
-		if report, err = request(); errors.Is(err, gateway.ErrMarkNotCopied) {
-			r.syncCentral(nil)
-			report, err = request()
-		}
+		report, err = request()
+	}
+	if errors.Is(err, gateway.ErrMarkNotCopied) {
+		r.syncCentral(nil)
+		report, err = request()
 	}
 	if !errors.Is(err, gateway.ErrMarkNotCopied) {
 		RequireNoError(err)
