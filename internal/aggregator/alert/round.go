@@ -253,7 +253,11 @@ func (v *evaluator) runGroup(ctx context.Context, group *checkGroup) (firstErr e
 		return nil
 	})
 	for _, c := range group.checks {
-		firstErr = cmp.Or(firstErr, c.evaluation.recordError(err))
+		if group.isMerged && err != nil && !isTransient(err) { // The refusal can concern, and name, another rule's store.
+			firstErr = cmp.Or(firstErr, v.runGroup(ctx, &checkGroup{checks: []check{c}}))
+		} else {
+			firstErr = cmp.Or(firstErr, c.evaluation.recordError(err))
+		}
 	}
 	return firstErr
 }

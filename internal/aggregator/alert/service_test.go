@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -47,6 +48,8 @@ type world struct {
 	today                     cell.Day
 	// lastDays has the last day that each store has sent.
 	lastDays [storeCount]cell.Day
+	// refusedStore fails each query that names it.
+	refusedStore string
 	// received has each id's findings, as "RULE DATE STORE", by destination.
 	received map[string]map[string][]string
 }
@@ -139,6 +142,9 @@ func (n *testNode) SendWebhook(_ context.Context, _ *chain.Webhook, notification
 func (w *world) executeQuery(_ context.Context, _ *budget.Reservation, query *model.Query) (*model.Result, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if slices.Contains(query.Filter.Store, w.refusedStore) {
+		return nil, newInvalidError("store %s is refused", w.refusedStore)
+	}
 	day, err := cell.ParseDay(query.From)
 	ids := []string{"S0", "S1"}
 	result := &model.Result{
@@ -149,6 +155,9 @@ func (w *world) executeQuery(_ context.Context, _ *budget.Reservation, query *mo
 	for code, lastDay := range w.lastDays {
 		if lastDay < day {
 			result.Coverage.Behind.Add(uint32(code))
+			continue
+		}
+		if query.Filter.Store != nil && !slices.Contains(query.Filter.Store, ids[code]) {
 			continue
 		}
 		result.Dimensions[0].Codes = append(result.Dimensions[0].Codes, uint32(code))
@@ -355,6 +364,26 @@ func TestRuleRecoversFromAClockInTheFuture(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		if missing := w.listMissing("all", "S0", "S1"); len(missing) > 0 {
 			t.Errorf("the destinations lack %q", missing)
+		}
+	})
+}
+
+func TestRefusalOfAMergedQueryReachesOnlyItsStoresRule(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := startWorld(t, 0)
+		w.saveRule("S0", "S0")
+		w.saveRule("S1", "S1")
+		time.Sleep(30 * time.Second)
+		w.changeState(func() {
+			w.refusedStore, w.today, w.lastDays = "S0", firstDay+1, [storeCount]cell.Day{firstDay, firstDay}
+		})
+		time.Sleep(30 * time.Second)
+		service := w.nodes[0].service
+		principal, _ := service.Tokens.Authenticate(t.Context(), "token")
+		list, err := service.ListRules(principal, func(int) error { return nil })
+		missing := w.listMissing("S1", "S1")
+		if err != nil || list.Rules[0].Problem != "store S0 is refused" || list.Rules[1].Problem != "" || len(missing) > 0 {
+			t.Errorf("the rules are %+v, error %v, and the destinations lack %q", list, err, missing)
 		}
 	})
 }
