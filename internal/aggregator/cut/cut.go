@@ -118,9 +118,10 @@ type Cut struct {
 var noCut = &Cut{}
 
 // GetStore returns the state of a store of the shard, which may be newer than the sealer's catalog.
-func (c *Cut) GetStore(code chain.StoreCode) StoreState { return c.findStore(code, 0) }
+func (c *Cut) GetStore(code chain.StoreCode) StoreState { return c.GetStoreAt(code, 0) }
 
-func (c *Cut) findStore(code chain.StoreCode, expectedIndex int) StoreState {
+// GetStoreAt is GetStore in constant time, if the store has expectedIndex in its shard.
+func (c *Cut) GetStoreAt(code chain.StoreCode, expectedIndex int) StoreState {
 	state, isFound := findStore(c.Stores, code, expectedIndex)
 	state.IsUnavailable = state.IsUnavailable || !isFound && !c.IsComplete
 	return state
@@ -128,7 +129,8 @@ func (c *Cut) findStore(code chain.StoreCode, expectedIndex int) StoreState {
 
 func (c *Cut) includesStates(states []StoreState) bool {
 	for index := range states {
-		if state := &states[index]; !hasStateAt(c.Stores, index, state) && !c.findStore(state.Store, index).includes(*state) {
+		state := &states[index]
+		if !hasStateAt(c.Stores, index, state) && !c.GetStoreAt(state.Store, index).includes(*state) {
 			return false
 		}
 	}

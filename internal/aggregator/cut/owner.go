@@ -82,7 +82,7 @@ func (c *Cut) isAheadOf(committed []StoreState) bool {
 // listEarlyStates returns the committed states that can be published before any cut, without passing confirmed.
 func listEarlyStates(committed []StoreState, confirmed *Cut) (states []StoreState) {
 	for index, state := range committed {
-		limit := confirmed.findStore(state.Store, index)
+		limit := confirmed.GetStoreAt(state.Store, index)
 		if state.State != (StateID{}) && (limit.IsUnavailable || !limit.State.isBefore(state.State)) {
 			states = append(states, state)
 		}
