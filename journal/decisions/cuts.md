@@ -1,6 +1,6 @@
 # Cuts: answers without a barrier
 
-The protocol is package `internal/aggregator/cut`, whose package comment has the terms and the steps. It runs in the simulation. No server runs it yet; [the last sections](#connecting-it) say how to connect it.
+The protocol is package `internal/aggregator/cut`, whose package comment has the terms and the steps. It was simulated first; [the last sections](#on-the-servers) say what changed when servers ran it.
 
 ## Problem
 
@@ -23,7 +23,7 @@ All rules are for one shard.
 | Publisher | The sealer raises its own floor once every responsive reader has the frame, or 100 ms after half of them. |
 | Reader | It applies a frame only to its base, and only if the cut is confirmed. It answers if its cut covers the floors that a quorum has reported to a probe sent after the request, and that quorum is ready for the store. |
 | Ack | It waits for a confirmed cut with that head. `conflict_saved` waits for one that covers a new marker. |
-| Takeover | The sealer of the confirmed cut seals up to 4 cuts at once, and then one in 250 ms. Another replica seals if the confirmed cut has lacked one of its states for 310 ms, or has not covered a floor for 60 ms, plus 60 ms for each rank and round trips. |
+| Takeover | The sealer of the confirmed cut seals up to 4 cuts at once, and then one in 250 ms, or [less](#on-the-servers) in a chain of few shards. Another replica seals if the confirmed cut has lacked one of its states for 310 ms, or has not covered a floor for 60 ms, plus 60 ms for each rank and round trips. |
 | Owner | A replica publishes each cut that it hears of, once it has committed those heads, and keeps it for 2 s after its last use. |
 
 A cut's header travels in the status, apart from its frame. So acks, owners and takeovers do not depend on their own node's reader.
@@ -84,7 +84,7 @@ Real `replica`, storage, `control` and gateway code runs beside it, with two rea
 |---|---|
 | `TestPromisesHoldWithCuts` | All faults of `TestPromisesHoldUnderFaults`; slow frames and disks; restarts of a whole group; moves between any three or five nodes; faults just after a frame |
 | `TestPromisesHoldWithCompetingSealers` | Only short faults, fast clocks, reset stores and many markers, so that sealers compete |
-| `-cuts` | Every other workload, without the register: majority and total losses, skipped moves, old catalogs, repairs. 100 seeds of each pass. Five scripts with fixed expectations differ, with no wrong answer: four of `TestScenarios`, and `TestSkippedMoveHidesNoLaterMajorityLoss`. By reading, the causes are timing and the catalog's confirmation, which only these pages need. |
+| The others | Every other workload, without the register: majority and total losses, skipped moves, old catalogs, repairs |
 
 Each answer is checked against all earlier answers and acks, the gateway's cells, the reader's data, an owner's copy, and the replicas that have really been heard since the request. Each offered cut is compared with those that it covers. After the faults, every node must answer every store.
 
@@ -120,7 +120,7 @@ Each row has 6,000 to 10,000 pages, on the nodes without the fault, in the 2.5 s
 | A move | 7, 40 | 238, 420 | 129, 243 | 212, 877 |
 
 Each store writes again as soon as it has its ack, so its commit just misses a cut, and the medians are near the worst case. An idle shard acks four pushes in a row within 60 ms each.
-These are waits for the protocol only. A page that needs an owner adds its own hedge.
+These rows are from cuts 250 ms apart, and are waits for the protocol only. A page that needs an owner adds its own hedge.
 
 ### CPU
 
@@ -131,37 +131,67 @@ These are waits for the protocol only. A page that needs an owner adds its own h
 | A flush without work | 21 µs, 16 kB | 0.3 µs, nothing |
 | A node's tick with four chain-wide reads, at 6 nodes; at 48 | 140; 94 µs | 39; 90 µs |
 
-## Connecting it
+## On the servers
 
-`test/faults/simulation/cut_process_test.go` and `cut_page_test.go` are a small host. All calls are under the mutex of `replica.Node`.
+`cut_host.go`, `cut_frames.go` and `rounds.go` in package `aggregator` are the host. Package `reader` is its data.
 
-| When | The node calls |
-|---|---|
-| Start | `cut.NewNode` after `replica.NewNode`, which is its `Replica`. A reader without shards still needs `IsPeerResponsive` and a confirmation of its catalog. `GetRoundTrip` needs an accessor in `replica`. |
-| New catalog | `SetCatalog` directly after the replica's, with the same digest, before any flush |
-| Each batch, and each 4 ms | The replica's `Flush`, `cut.Node.Flush`, and the replica's `Flush` again |
-| `replica.Disk.Publish` | Only `done`, later. The storage no longer publishes there. |
-| The session sends an ack | `WaitForState` with the pushed summary first. After false it sends `UNAVAILABLE`. It should send `pending` meanwhile. |
-| The session sends `conflict_saved` | `WaitForBarrier` first, likewise |
-| A request with versions, exports and the feed included | `StartRead` with its shards, beside `ConfirmCatalog`. Inside `done`, it takes the reader's snapshot. |
-| For each store of the answer | `Verdict.GetStore`. It is unavailable if that says so, or if `replica.IsRestored` does under the request's catalog. `Conflict` replaces `GetConflicts`. |
-| A panel needs cells | It asks any replica for `Verdict.Cut.ID`, and hedges. If none has it, it starts the read again. |
-| A message or a frame arrives | `HandleMessage`; `HandleFrame` once the frame is decoded and staged |
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How does a status travel? | Whole, it has 12,000 stores. A cache of cuts by id needs to know what the peer holds. | A stream of changes for each peer, which restarts after a loss. A reply has under 20 bytes of status, and a cut with one change under 100. |
+| What does a cut hold of a store? | Its summary can have 1 MiB, and would share the probes' connection. | Five numbers. Frames take the summaries from the storage, which must show exactly those. |
+| Which connection has the frames? | On the live one they delay probes. On the backlog they wait behind gigabytes of repairs. | Calls, whose chunks let sub-queries pass. Each frame is compressed once for all readers. |
+| Who spaces the probes? | The replica and the cuts each had a timer, so their messages would rarely share a write. | One queue of rounds starts both, once a tick after a burst of three. By reading, that cost a lone client 4 ms for each request, so a node's only request starts at once. |
+| How do parts keep their pipeline? | A new "durable" reply needs new gateways. | A version with `base_versions` is acked without a cut. No gateway reports that as acked, 0.6.0 included. Imports need nothing, since the next delta takes all that has accumulated. |
+| How far apart are cuts? | At 250 ms, a small chain would get four acks a second for each shard. | 5 ms for each shard of the chain, from 20 to 250 ms. That keeps a reader at about 200 frames a second. |
+| What do backups and moves read? | The confirmed cut need not be published on that replica. | They pass a barrier, and wait until the storage has what was committed at its end. |
+| What does the stores' health read? | The storage can be a cut behind the conflicts, and a gap would vanish meanwhile. | The replica's committed states |
 
-| `Host` method | Must |
-|---|---|
-| `PublishCut` | Call `storage.DB.Publish` with the heads, advance the sums, compare head and digest of each available store, and pin the snapshot until `ReleaseCut`. It also follows a final mark, which repeats a head. |
-| `SendFrame` | Take both snapshots before it returns. Leave an unavailable store out of both. Send to this node too. |
-| `ApplyFrame` | Be quick, and switch atomically for queries. The node can drop a staged frame without a call, so its memory must be only in `Payload`. |
-| `SendMessage` | Encode `Message`. A `Status` is repeated in each reply, so send it once for each `ID`, and a `Cut` as changes, and only to the shard's replicas. Others need only its id. Share frames with the replica's probes. |
+### What the simulation had not shown
+
+| Fault | Found by | Rule now |
+|---|---|---|
+| A replica that copies a shard can publish no cut before it has all stores. The storage refuses writes at 1 GiB of unpublished states. | Reading | It publishes each committed state that does not pass the confirmed cut. To publish all of them would overshoot every cut under steady writes. |
+| At a start, the first barrier can time out on some stores, and a read would take that cut although all replicas are ready. | Reading | A read waits for a complete cut, within its timeout. |
+| A paused reader delayed each ack by 100 ms until it was unresponsive. | The script `w3-paused-replica` | A reader that has been silent for 30 ms is not awaited. |
+| A follower's storage can have a final mark that the cut lacks, and frames from it would omit the mark. | Reading | The mark is part of a state's id. |
+| `/v1/replica/totals` shows an offered cut before queries do. | One in 18 runs of the fleet benchmark | A caller that compares the two passes `min_versions`. |
+
+The storage's check that it shows exactly the cut also hides a planted bug: a sealer that outlasts a reset without real damage can no longer offer. Real damage finds it, at seed 184.
+With cuts in every workload a seed takes twice the CPU (0.25 s). One planted bug of five replicas then survived the default seeds, and now has a script. Another script waits 140 ms for an ack in place of 120.
+
+### Measured
+
+All on a loaded machine, with six aggregators and the load generator on five shared cores, one run each.
+
+`storm-hour --preset small --days 10 --aggregators 6 --rate 900 --mix dashboard`, 785 pages. The faulty node is a replica of half of the shards, and first in line to seal some. No answer was wrong or refused. Times are in ms.
+
+| Fault | Wait for the cuts: mean; longest among the slowest pages | Visibility, p99 |
+|---|---|---|
+| None | 1.7; 18 | 316 |
+| Kill | 2.0; 40 | 611 |
+| Pause | 1.6; 53 | 1,663 |
+| Throttle | 1.9; 44 | 753 |
+
+`links.TestFaultOfTheSealerDelaysNoReadOfAnotherNode` does the same in simulated time, with a sealer for certain.
+
+With `--preset large` and a few days, those cores are saturated, so a cut has few changes and its fixed cost shows. These are shares of the aggregators' CPU in the first 15 s of a storm. The two runs differ in load and in the readers' data.
+
+| | First version | Now |
+|---|---|---|
+| `cut.Node.Flush`, under the mutex | 11.6% | 4.4% |
+| Of that, the comparison of the committed states with the cut | 4.9% | 0.7% |
+| Publication, with the sums | 8.3% | 7.8% |
+| Computing and compressing frames; staging them | Small, without sections | 6.5%; 7.1% |
+
+My wrong guess was that 500 comparisons for each cut would be free. Each followed two pointers to summaries, and missed the cache. States now have no pointer to follow, and the replica keeps their list up to date.
+A tick also skips the shards without a timer. With 48 shards, `BenchmarkRound` fell from 39 to 18 µs at 6 nodes, and from 90 to 62 at 48. That is for a round, whose requests share their verdicts.
 
 ### Left open
 
-- **Whatever reads a replica's visible state outside a query** sees the last cut: backups, `verify`, the expiry of days, and local reads. Each needs a look. Expired days are in no cut.
-- **Imports and backlogs in parts** get one ack in 250 ms after the first four. They need an earlier "durable" reply to keep their pipeline.
-- **Full frames** are for one shard, from a replica's snapshots. If that is too slow at full size, the host can copy a peer reader's data instead, and pass it as a frame without a base. Cohort sums that merge shards need that shard's old part removed.
-- **Frames are for each shard.** A group's cuts are not aligned, so the host should batch them.
+- **A cut still visits each store of its shard,** in copies of 32 kB under the mutex and in the readers' frames. In the saturated run, cuts took about a quarter of the CPU and joins 3%. Longer intervals on a starved node would trade visibility for that; I have not tried it.
+- **Sealers stay where a takeover puts them.** In that run, one node spent 0.06 s on frames and another 1.1 s.
+- **Acks stop while half of the responsive readers get no frames,** as a test's proxy showed when it refused those calls. Queries continue on the last cut.
 - **An unavailable store costs two frames of its whole history,** one to remove it and one to add it.
 - **If two replicas each lack another store** and cannot write, one of those stores waits for its ack until a disk recovers. That is by reading.
 - **An idle node probes each replica once a second,** which grows with the cluster. The replica's rotation could carry those.
-- **No id may reach a client.** Tags and version lists need their own digests.
+- **The early publication is not run at its limit.** No test copies a shard of over 1 GiB.
