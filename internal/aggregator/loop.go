@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/replica"
-	"github.com/storesum/storesum/internal/aggregator/share"
 )
 
 // One goroutine feeds the core. If each caller took the mutex instead, every handover would wait for the scheduler, and
@@ -86,9 +85,6 @@ func (n *Node) updateCore(update func()) {
 func (n *Node) runTick() {
 	runQueued(n.updates) // A peer whose reply is waiting here has not timed out.
 	n.core.Tick()
-	if n.core.HasLongQueue() || !n.config.Budget.CanStartIngest(share.Backlog) {
-		n.cuts.RecordIngestQueue()
-	}
 	n.rounds.addToken()
 	n.startRound()
 	n.updatePeerHealth()

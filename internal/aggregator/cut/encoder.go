@@ -63,7 +63,6 @@ func (e *Encoder) encodeStatus(status *Status, placement chain.Placement, nodeID
 			Shard: code, Floor: &wire.CutStamp{Id: encodeID(next.Floor.ID)}, Sealer: next.Sealer,
 			Confirmed: encodeCut(next.Confirmed, base, isReplica), Offer: encodeCut(next.Offer, base, isReplica),
 			Request: encodeID(next.Request), IsCounted: next.IsCounted, HasBase: next.HasBase, Unready: next.Unready,
-			IsBatching: next.IsBatching,
 		}
 		if isReplica {
 			shard.Floor = encodeStamp(next.Floor)

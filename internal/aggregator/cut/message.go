@@ -38,8 +38,6 @@ type ShardStatus struct {
 	IsCounted bool
 	// HasBase means that the replica has published Confirmed, and so can compute a frame from it.
 	HasBase bool
-	// IsBatching means that the replica delays its cuts, so the others must not take over as early.
-	IsBatching bool
 	// Unready lists the stores that the replica has not recovered, ascending, if it IsCounted.
 	Unready []chain.StoreCode
 }
@@ -47,7 +45,7 @@ type ShardStatus struct {
 func (s ShardStatus) isEqual(other ShardStatus) bool {
 	return s.Floor == other.Floor && s.Confirmed == other.Confirmed && s.Offer == other.Offer &&
 		s.Sealer == other.Sealer && s.Request == other.Request && s.IsCounted == other.IsCounted &&
-		s.HasBase == other.HasBase && s.IsBatching == other.IsBatching && slices.Equal(s.Unready, other.Unready)
+		s.HasBase == other.HasBase && slices.Equal(s.Unready, other.Unready)
 }
 
 // Receipt names a cut whose frame a reader can apply.

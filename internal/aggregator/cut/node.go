@@ -33,7 +33,6 @@ type Node struct {
 	status                 *Status
 	lastProbe, lastRequest ID
 	probedAt, nextTickAt   time.Duration
-	batchingUntil          time.Duration
 	rounds                 []*round
 	judgments              []judgment // The workspace of finishReads, indexed like shards.
 	// calls holds the done functions that the present Flush ends with, so that they may call the Node.

@@ -86,7 +86,6 @@ func (r *shardReplica) recordOwnStatus() {
 		Floor: r.floor.stamp, Sealer: r.sealer.stamp.ID.Incarnation, Request: r.request, IsCounted: r.state.IsCounted,
 		HasBase: r.owner.isPublished(r.confirmed.ID),
 	}
-	status.IsBatching = status.Sealer == r.confirmed.ID.Incarnation && r.node.GetTime() < r.node.batchingUntil
 	if r.confirmed != noCut {
 		status.Confirmed = r.confirmed
 	}
@@ -216,9 +215,6 @@ func (r *shardReplica) getRank(index int) int {
 
 func (r *shardReplica) describeRivals(now time.Duration) (description rivals) {
 	hasBase := r.view.statuses[r.selfIndex].HasBase
-	if r.view.statuses[r.selfIndex].IsBatching {
-		description.batchDelay = r.node.getBatchDelay()
-	}
 	for index, id := range r.view.replicaIDs {
 		status := r.view.statuses[index]
 		if index == r.selfIndex || !r.node.isResponsive(id) {
@@ -234,9 +230,6 @@ func (r *shardReplica) describeRivals(now time.Duration) (description rivals) {
 		}
 		if rank < 0 {
 			description.hasIncumbent, description.isIncumbentOffering = true, isOffering
-			if status.IsBatching {
-				description.batchDelay = r.node.getBatchDelay()
-			}
 		} else if isOffering {
 			description.isOtherOffering = true
 		}

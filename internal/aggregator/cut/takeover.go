@@ -8,8 +8,6 @@ const (
 	cutIntervalPerShard            = 5 * time.Millisecond
 	minCutInterval, maxCutInterval = 20 * time.Millisecond, 250 * time.Millisecond
 	maxBurstCount                  = 4
-	// batchingDuration is how long Node.RecordIngestQueue has an effect.
-	batchingDuration = 100 * time.Millisecond
 	// takeoverTimeout, plus a round trip, is how long a replica leaves a cut to each one that ranks before it.
 	takeoverTimeout = 60 * time.Millisecond
 	// offerTimeout, plus two round trips, is how long another replica's offer keeps this one from sealing.
@@ -51,8 +49,6 @@ type rivals struct {
 	// precedingCount counts those that rank before this replica. The sealer of the confirmed cut, the incumbent, is first.
 	precedingCount int
 	hasIncumbent   bool
-	// batchDelay is how long the incumbent, which may be this replica, leaves states out of the cuts on purpose.
-	batchDelay time.Duration
 	// lacksBase means that this replica has not published the confirmed cut, and one of them has or may have.
 	lacksBase bool
 	// Each of these means an offer that is younger than offerTimeout.
@@ -72,7 +68,7 @@ func (t *takeover) trackStates(confirmed *Cut, getCommitted func() []StoreState,
 
 // isDue reports whether this replica should seal.
 func (t *takeover) isDue(r rivals, roundTrip, now time.Duration) bool {
-	if r.isOtherOffering || r.isIncumbentOffering && !t.omitted.hasLasted(r.batchDelay+starvationTimeout+4*roundTrip, now) {
+	if r.isOtherOffering || r.isIncumbentOffering && !t.omitted.hasLasted(starvationTimeout+4*roundTrip, now) {
 		return false
 	}
 	timeout := time.Duration(r.precedingCount) * (takeoverTimeout + roundTrip)
@@ -85,16 +81,9 @@ func (t *takeover) isDue(r rivals, roundTrip, now time.Duration) bool {
 	if r.hasIncumbent {
 		timeout += maxCutInterval
 	}
-	return t.omitted.hasLasted(timeout+r.batchDelay, now) && now >= t.nextCutAt
+	return t.omitted.hasLasted(timeout, now) && now >= t.nextCutAt
 }
 
 func (t *takeover) recordCut(cutInterval, now time.Duration) {
 	t.nextCutAt = min(max(t.nextCutAt, now-(maxBurstCount-1)*cutInterval), now) + cutInterval
 }
-
-// RecordIngestQueue reports that pushes are waiting for this node's cores. Its cuts then wait for more states, since
-// the fixed cost of each would lengthen that queue. Once the queue is empty, the last states are sealed without that
-// wait.
-func (n *Node) RecordIngestQueue() { n.batchingUntil = n.GetTime() + batchingDuration }
-
-func (n *Node) getBatchDelay() time.Duration { return 3 * n.cutInterval }

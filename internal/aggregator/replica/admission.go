@@ -161,14 +161,6 @@ func (n *Node) GetLiveDemand() (hasLivePushes, hasLiveBurst bool) {
 	return live.waitingBytes+live.admittedBytes > 0, live.waitingBytes >= minLiveBurstBytes
 }
 
-// HasLongQueue reports whether many more pushes are queued than a window admits at once.
-func (n *Node) HasLongQueue() bool {
-	const minPushCount = 32
-	return slices.ContainsFunc(n.pushQueues[:], func(q pushQueue) bool {
-		return len(q.sweep)+len(q.arrivals) >= minPushCount
-	})
-}
-
 // releaseAdmission takes r out of the window. A queued r stays in its queue, which skips it, because a removal from the
 // middle would cost the queue's length.
 func (n *Node) releaseAdmission(r *request) {

@@ -41,7 +41,6 @@ type aggregator struct {
 	votes       registerVotes
 	// syncDelay and frameDelay slow each write, and each frame that the node sends or receives.
 	syncDelay, frameDelay time.Duration
-	hasIngestQueue        bool
 }
 
 // process is one run of an aggregator. It implements replica.Disk and replica.Network.
@@ -108,7 +107,7 @@ func (a *aggregator) startProcess() {
 	}
 	w.scheduleRepeatedly(w.tickInterval, func() bool {
 		if w.now >= a.pausedUntil {
-			p.runStep(p.runTick)
+			p.runStep(p.node.Tick)
 		}
 		return a.process == p
 	})
@@ -118,13 +117,6 @@ func (a *aggregator) startProcess() {
 	})
 	if p.hasLatentDamage {
 		p.scheduleScrub()
-	}
-}
-
-func (p *process) runTick() {
-	p.node.Tick()
-	if p.hasIngestQueue || p.world.now < p.outrankedUntil[share.Backlog] {
-		p.cuts.node.RecordIngestQueue()
 	}
 }
 

@@ -60,25 +60,6 @@ func TestIdleShardSealsAtOnce(t *testing.T) {
 	})
 }
 
-// Two shards have a batch delay of 60 ms.
-func TestSealerWithAnIngestQueueBatchesItsCutsAndStaysTheSealer(t *testing.T) {
-	runCutScenario(t, func(w *world) {
-		w.cuts.frameTime = 0
-		sealer := w.getAggregator(w.cuts.sealerIDs[0])
-		sealer.hasIngestQueue = true
-		w.runScript("wait 1s")
-		clear(w.counts)
-		startedAt := w.now
-		w.requireAckWithin(150 * time.Millisecond)
-		if delay := w.now - startedAt; delay < 60*time.Millisecond || w.counts["sealer changed"] > 0 {
-			w.reportFailure("an ack after %v and the events %v, expected 60 ms and the same sealer", delay, w.counts)
-		}
-		sealer.hasIngestQueue = false
-		w.runScript("wait 200ms")
-		w.requireAckWithin(60 * time.Millisecond)
-	})
-}
-
 func TestShardWithAQuorumWorksBesideHalfOfTheMembers(t *testing.T) {
 	runCutScenario(t, func(w *world) {
 		w.runScript("kill d e f r s")

@@ -250,7 +250,6 @@ func (w *world) injectShortFault() bool {
 		return false
 	}
 	a, _ := w.drawFaultTarget()
-	a.hasIngestQueue = w.random.IntN(2) == 0
 	switch w.random.IntN(6) {
 	case 0:
 		w.restartAtOnce(a)
