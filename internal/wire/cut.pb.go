@@ -264,6 +264,7 @@ type CutShardStatus struct {
 	IsCounted     bool        `protobuf:"varint,7,opt,name=is_counted,json=isCounted,proto3" json:"is_counted,omitempty"`
 	HasBase       bool        `protobuf:"varint,8,opt,name=has_base,json=hasBase,proto3" json:"has_base,omitempty"`
 	Unready       []uint32    `protobuf:"varint,9,rep,packed,name=unready,proto3" json:"unready,omitempty"`
+	IsCandidate   bool        `protobuf:"varint,10,opt,name=is_candidate,json=isCandidate,proto3" json:"is_candidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +360,13 @@ func (x *CutShardStatus) GetUnready() []uint32 {
 		return x.Unready
 	}
 	return nil
+}
+
+func (x *CutShardStatus) GetIsCandidate() bool {
+	if x != nil {
+		return x.IsCandidate
+	}
+	return false
 }
 
 type CutStamp struct {
@@ -824,7 +832,7 @@ const file_cut_proto_rawDesc = "" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0ecatalog_digest\x18\x05 \x01(\x06R\rcatalogDigest\x123\n" +
 	"\x06shards\x18\x06 \x03(\v2\x1b.storesum.v1.CutShardStatusR\x06shardsB\x10\n" +
-	"\x0e_base_sequence\"\xd3\x02\n" +
+	"\x0e_base_sequence\"\xf6\x02\n" +
 	"\x0eCutShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05floor\x18\x02 \x01(\v2\x15.storesum.v1.CutStampR\x05floor\x125\n" +
@@ -835,7 +843,9 @@ const file_cut_proto_rawDesc = "" +
 	"\n" +
 	"is_counted\x18\a \x01(\bR\tisCounted\x12\x19\n" +
 	"\bhas_base\x18\b \x01(\bR\ahasBase\x12\x18\n" +
-	"\aunready\x18\t \x03(\rR\aunready\"\\\n" +
+	"\aunready\x18\t \x03(\rR\aunready\x12!\n" +
+	"\fis_candidate\x18\n" +
+	" \x01(\bR\visCandidate\"\\\n" +
 	"\bCutStamp\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.storesum.v1.CutIdR\x02id\x12,\n" +
 	"\acovered\x18\x02 \x03(\v2\x12.storesum.v1.CutIdR\acovered\"\xb5\x01\n" +

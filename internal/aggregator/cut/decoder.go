@@ -54,7 +54,7 @@ func (d *Decoder) decodeStatus(encoded *wire.CutStatus) *Status {
 		next := ShardStatus{
 			Floor: new(decodeStamp(shard.Floor)), Sealer: shard.Sealer, Request: decodeID(shard.Request),
 			Confirmed: decodeCut(shard.Shard, shard.Confirmed, base), Offer: decodeCut(shard.Shard, shard.Offer, base),
-			IsCounted: shard.IsCounted, HasBase: shard.HasBase, Unready: shard.Unready,
+			IsCounted: shard.IsCounted, HasBase: shard.HasBase, IsCandidate: shard.IsCandidate, Unready: shard.Unready,
 		}
 		status.Shards[shard.Shard] = next
 	}

@@ -63,6 +63,7 @@ func (e *Encoder) encodeStatus(status *Status, placement chain.Placement, nodeID
 			Shard: code, Floor: &wire.CutStamp{Id: encodeID(next.Floor.ID)}, Sealer: next.Sealer,
 			Confirmed: encodeCut(next.Confirmed, base, isReplica), Offer: encodeCut(next.Offer, base, isReplica),
 			Request: encodeID(next.Request), IsCounted: next.IsCounted, HasBase: next.HasBase, Unready: next.Unready,
+			IsCandidate: next.IsCandidate,
 		}
 		if isReplica {
 			shard.Floor = encodeStamp(next.Floor)

@@ -44,7 +44,7 @@ func describeStatus(status *Status) string {
 	for _, code := range slices.Sorted(maps.Keys(status.Shards)) {
 		s := status.Shards[code]
 		text += fmt.Sprintln(code, s.Floor.ID, getID(s.Confirmed), getID(s.Offer), s.Sealer, s.Request, s.IsCounted,
-			s.HasBase, s.Unready)
+			s.HasBase, s.IsCandidate, s.Unready)
 		for _, c := range []*Cut{s.Confirmed, s.Offer} {
 			if code > 0 || c == nil {
 				continue
@@ -70,6 +70,7 @@ func drawNextStatus(t *rapid.T, previous *Status) *Status {
 		Floor: &candidates[3].Stamp, Sealer: sequence, Request: ID{3, sequence},
 		Confirmed: rapid.SampledFrom(candidates).Draw(t, "confirmed"), Offer: rapid.SampledFrom(candidates).Draw(t, "offer"),
 		IsCounted: sequence%2 == 0, HasBase: sequence%3 == 0, Unready: []chain.StoreCode{1, 2}[:sequence%3],
+		IsCandidate: sequence%5 == 0,
 	}
 	return next
 }

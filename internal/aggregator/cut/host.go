@@ -17,6 +17,8 @@ type Replica interface {
 	IsPeerResponsive(nodeID string) bool
 	// IsPeerStalled notices a silent peer much sooner, and is wrong more often.
 	IsPeerStalled(nodeID string) bool
+	// IsSlow reports whether this node would seal much later than its peers.
+	IsSlow() bool
 }
 
 // ShardState summarizes a replica's part in one shard.

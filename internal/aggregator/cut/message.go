@@ -38,6 +38,8 @@ type ShardStatus struct {
 	IsCounted bool
 	// HasBase means that the replica has published Confirmed, and so can compute a frame from it.
 	HasBase bool
+	// IsCandidate means that the replica is the preferred sealer, and asks the incumbent to leave the next cut to it.
+	IsCandidate bool
 	// Unready lists the stores that the replica has not recovered, ascending, if it IsCounted.
 	Unready []chain.StoreCode
 }
@@ -45,7 +47,7 @@ type ShardStatus struct {
 func (s ShardStatus) isEqual(other ShardStatus) bool {
 	return s.Floor == other.Floor && s.Confirmed == other.Confirmed && s.Offer == other.Offer &&
 		s.Sealer == other.Sealer && s.Request == other.Request && s.IsCounted == other.IsCounted &&
-		s.HasBase == other.HasBase && slices.Equal(s.Unready, other.Unready)
+		s.HasBase == other.HasBase && s.IsCandidate == other.IsCandidate && slices.Equal(s.Unready, other.Unready)
 }
 
 // Receipt names a cut whose frame a reader can apply.

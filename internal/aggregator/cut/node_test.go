@@ -37,6 +37,7 @@ func (p instantProcess) StartBarrier(_ uint64, _ []chain.ShardCode, done func([]
 
 func (instantProcess) IsPeerResponsive(string) bool { return true }
 func (instantProcess) IsPeerStalled(string) bool    { return false }
+func (instantProcess) IsSlow() bool                 { return false }
 func (instantProcess) ReleaseCut(*Cut)              {}
 func (instantProcess) ApplyFrame(*Frame)            {}
 

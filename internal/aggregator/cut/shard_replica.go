@@ -34,6 +34,7 @@ type shardReplica struct {
 	floor     floor
 	sealer    *sealer
 	takeover  takeover
+	candidacy candidacy
 	publisher *publisher // Nil without an offer.
 	owner     owner
 	acks      ackQueue
@@ -86,6 +87,9 @@ func (r *shardReplica) recordOwnStatus() {
 		Floor: r.floor.stamp, Sealer: r.sealer.stamp.ID.Incarnation, Request: r.request, IsCounted: r.state.IsCounted,
 		HasBase: r.owner.isPublished(r.confirmed.ID),
 	}
+	status.IsCandidate = r.view.getPosition(r.selfIndex) == 0 && status.Sealer != r.confirmed.ID.Incarnation &&
+		status.HasBase && status.IsCounted && !r.state.HasUnreadyStores && r.node.GetTime() >= r.candidacy.allowedAt &&
+		!r.node.Replica.IsSlow()
 	if r.confirmed != noCut {
 		status.Confirmed = r.confirmed
 	}
@@ -146,6 +150,10 @@ func (r *shardReplica) adoptConfirmedCuts(now time.Duration) {
 	}
 	for _, c := range r.owner.cuts {
 		if r.view.isSuccessor(c.Cut, r.confirmed) && r.view.isConfirmed(c.ID) {
+			own := r.view.statuses[r.selfIndex]
+			if c.ID.Incarnation != own.Sealer {
+				r.candidacy.recordRivalCut(r.confirmed.ID.Incarnation == own.Sealer, own.IsCandidate, now)
+			}
 			r.confirmed, r.takeover.uncovered, c.usedAt = c.Cut, timer{}, now
 			r.areStatesTracked, r.areEarlyStatesPublished = false, false
 		}
@@ -199,22 +207,33 @@ func (r *shardReplica) hasFreshOffer(index int, now time.Duration) bool {
 		now < r.offers[index].seenAt+offerTimeout+2*r.node.GetRoundTrip() && r.node.isResponsive(r.view.replicaIDs[index])
 }
 
+// findIncumbent returns the index of a responsive candidate, or else of the confirmed cut's sealer, or -1.
+func (r *shardReplica) findIncumbent() int {
+	index := slices.IndexFunc(r.view.statuses, func(s ShardStatus) bool { return s.IsCandidate })
+	if index >= 0 && r.node.isResponsive(r.view.replicaIDs[index]) {
+		return index
+	}
+	return slices.IndexFunc(r.view.statuses, func(s ShardStatus) bool {
+		return s.Floor != nil && s.Sealer == r.confirmed.ID.Incarnation
+	})
+}
+
 // getRank orders the replicas for a takeover.
-func (r *shardReplica) getRank(index int) int {
+func (r *shardReplica) getRank(index, incumbentIndex int) int {
 	status, penalty := r.view.statuses[index], 0
 	switch {
-	case status.Sealer == r.confirmed.ID.Incarnation:
+	case index == incumbentIndex:
 		return -1
 	case !status.IsCounted || len(status.Unready) > 0:
 		penalty = 2
 	case !status.HasBase:
 		penalty = 1
 	}
-	return penalty*len(r.view.statuses) + index
+	return penalty*len(r.view.statuses) + r.view.getPosition(index)
 }
 
 func (r *shardReplica) describeRivals(now time.Duration) (description rivals) {
-	hasBase := r.view.statuses[r.selfIndex].HasBase
+	hasBase, incumbentIndex := r.view.statuses[r.selfIndex].HasBase, r.findIncumbent()
 	for index, id := range r.view.replicaIDs {
 		status := r.view.statuses[index]
 		if index == r.selfIndex || !r.node.isResponsive(id) {
@@ -224,8 +243,8 @@ func (r *shardReplica) describeRivals(now time.Duration) (description rivals) {
 		if status.Floor == nil {
 			continue
 		}
-		rank, isOffering := r.getRank(index), r.hasFreshOffer(index, now)
-		if rank < r.getRank(r.selfIndex) {
+		rank, isOffering := r.getRank(index, incumbentIndex), r.hasFreshOffer(index, now)
+		if rank < r.getRank(r.selfIndex, incumbentIndex) {
 			description.precedingCount++
 		}
 		if rank < 0 {

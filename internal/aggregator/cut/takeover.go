@@ -12,6 +12,8 @@ const (
 	takeoverTimeout = 60 * time.Millisecond
 	// offerTimeout, plus two round trips, is how long another replica's offer keeps this one from sealing.
 	offerTimeout = 250 * time.Millisecond
+	// candidacyBackoff follows a takeover from the preferred sealer, so a faulty one seldom delays an ack.
+	candidacyBackoff = 10 * time.Second
 	// starvationTimeout is when a replica stops deferring to the offers of a sealer that keeps omitting its states.
 	starvationTimeout = time.Second
 )
@@ -44,9 +46,27 @@ type takeover struct {
 	nextCutAt          time.Duration
 }
 
+// candidacy decides when the preferred sealer of a shard asks for it back. Without that, one node would end up with the
+// frames of all shards, and spend its share for ingest on them.
+type candidacy struct {
+	allowedAt time.Duration
+	// missedCount counts the cuts that others have sealed despite the request. One may have been under way.
+	missedCount int
+}
+
+// recordRivalCut follows the confirmation of another replica's cut.
+func (c *candidacy) recordRivalCut(wasSealer, isCandidate bool, now time.Duration) {
+	if isCandidate {
+		c.missedCount++
+	}
+	if wasSealer || c.missedCount > 1 {
+		*c = candidacy{allowedAt: now + candidacyBackoff}
+	}
+}
+
 // rivals describes the other responsive replicas.
 type rivals struct {
-	// precedingCount counts those that rank before this replica. The sealer of the confirmed cut, the incumbent, is first.
+	// precedingCount counts those that rank before this replica. The incumbent is first.
 	precedingCount int
 	hasIncumbent   bool
 	// lacksBase means that this replica has not published the confirmed cut, and one of them has or may have.

@@ -51,6 +51,17 @@ func (v *shardView) selectReplicas(predicate func(index int) bool) (set quorum.S
 	return set
 }
 
+// getPosition orders the replicas differently for each shard, so that they share the work of sealing, also without one
+// of them. The formula spreads consecutive codes, and those of every second or third shard.
+func (v *shardView) getPosition(index int) int {
+	count, code := len(v.replicaIDs), int(v.code)
+	position := (index + code + code/count) % count
+	if code/(2*count)%2 == 1 {
+		return (count - position) % count
+	}
+	return position
+}
+
 func (v *shardView) isQuorum(set quorum.Set) bool { return v.quorums.IsQuorum(set) }
 
 // selectCovered returns the replicas whose last known floor stamp covers.

@@ -60,6 +60,23 @@ func TestIdleShardSealsAtOnce(t *testing.T) {
 	})
 }
 
+func TestRestartedSealerGetsItsShardBack(t *testing.T) {
+	runCutScenario(t, func(w *world) {
+		w.runScript("wait 11s")
+		w.requireAckWithin(time.Second)
+		preferredID := w.cuts.sealerIDs[0]
+		w.runScript("kill " + preferredID + "; connect g0 b")
+		w.requireAckWithin(2 * time.Second)
+		w.runScript("start " + preferredID + "; wait 3s")
+		clear(w.counts)
+		w.requireAckWithin(200 * time.Millisecond)
+		if w.cuts.sealerIDs[0] != preferredID || w.counts["sealer changed"] == 0 || w.counts["reader reloaded"] > 0 {
+			w.reportFailure("%s seals after the events %v, expected %s without a reload", w.cuts.sealerIDs[0], w.counts,
+				preferredID)
+		}
+	})
+}
+
 func TestShardWithAQuorumWorksBesideHalfOfTheMembers(t *testing.T) {
 	runCutScenario(t, func(w *world) {
 		w.runScript("kill d e f r s")
