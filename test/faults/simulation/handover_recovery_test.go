@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,10 +64,16 @@ func TestSkippedMoveHidesNoLaterMajorityLoss(t *testing.T) {
 	w := newScriptedWorld(buildTwoGroupCatalog())
 	w.hasSkippedMove[0] = true
 	w.setShard(0, chain.Shard{Replicas: []string{"c", "d", "e"}})
-	for w.aggregators[3].durable[0] == nil || w.aggregators[4].durable[0] == nil {
+	isCopying := func(a *aggregator) bool {
+		return a.durable[0] == nil || a.process.node.ListStoreStates(0)[0].IsUnavailable
+	}
+	for slices.ContainsFunc(w.aggregators[3:5], isCopying) {
 		w.runUntil(w.events[0].time)
 	}
 	w.runScript("cut a c d e; cut b c d e; wait 1s; connect g0 d; cut c d e; release g0; wait 2s")
+	if w.aggregators[0].durable[0] == nil || w.aggregators[1].durable[0] == nil {
+		t.Fatal("a former replica has deleted the shard")
+	}
 	w.requireDescription(t, "g0: version 2, acked 2")
 	w.loseMajority()
 	w.runScript("kill g0; wipe d e; heal; start d e; wait 20s")
