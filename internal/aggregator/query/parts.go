@@ -23,7 +23,7 @@ type readerPart struct {
 func (c *Coordinator) newReaderParts() []readerPart {
 	stores := image.New(image.Options{
 		GetTime: c.getTime, ListPresets: layout.ListPresetComparisons,
-		OnFailure: func(err error) { c.logger.Debug("owners serve the lists of stores", "error", err) },
+		OnFailure: func(err error) { c.logger.Warn("cannot load the store image", "error", err) },
 	})
 	return []readerPart{
 		{c.newCohortPart(), func(view any) scan.ReaderSums { return (*scan.CohortSums)(view.(*cohort.View)) }},

@@ -17,7 +17,7 @@ type Options struct {
 	// GetTime and ListPresets decide which days have hours. No sum depends on them.
 	GetTime     func() time.Time
 	ListPresets func(catalog *chain.Catalog, today cell.Day) sums.Presets
-	// OnFailure is told why a load has failed. The load is repeated.
+	// OnFailure is told why the loads of a shard keep failing. They are repeated.
 	OnFailure func(error)
 }
 

@@ -2,6 +2,7 @@ package image
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"sync"
@@ -219,5 +220,19 @@ func TestFirstLoadDecidesReadiness(t *testing.T) {
 	f.seal(false)
 	if !f.image.IsLoaded() {
 		t.Error("the image is not loaded after a load, and a frame without a section")
+	}
+}
+
+func TestFailingLoadsAreReportedOnceAndEndTheWait(t *testing.T) {
+	f := newFixture(t, 8, 3)
+	f.seal(false)
+	var failures []error
+	f.image.options.OnFailure = func(err error) { failures = append(failures, err) }
+	f.duringLoad = func() error { return errLoadFailed }
+	for range 3 * maxBlockingFailures {
+		f.maintain()
+	}
+	if len(failures) != 1 || !errors.Is(failures[0], errLoadFailed) || !f.image.IsLoaded() {
+		t.Errorf("the failures are %v and IsLoaded is %t, expected one and true", failures, f.image.IsLoaded())
 	}
 }

@@ -23,8 +23,9 @@ const (
 	planInterval = 15 * time.Minute
 	// maxConcurrentLoads bounds the memory of the replies, and the replicas' cores that they take.
 	maxConcurrentLoads = 3
-	// maxBlockingFailures is the number of failed loads after which a shard no longer keeps the node from being ready.
-	maxBlockingFailures = 20
+	// maxBlockingFailures is the number of consecutive failed loads after which a shard no longer keeps the node from
+	// being ready, and the failure is reported. That is repeated after reportInterval more.
+	maxBlockingFailures, reportInterval = 20, 1200
 )
 
 // shardTask maintains one shard. The goroutine that has set isRunning owns the other fields.
@@ -117,11 +118,13 @@ func (t *shardTask) run(ctx context.Context, l *layout.Layout, clock time.Time, 
 		<-permits
 	}
 	if isComplete {
-		t.completed = taskInput{e.id, e.chain, l, clock}
+		t.completed, t.failureCount = taskInput{e.id, e.chain, l, clock}, 0
 	}
 	if err != nil && ctx.Err() == nil {
 		t.failureCount++
-		t.options.OnFailure(fmt.Errorf("loading the store image of shard %d: %w", t.shard, err))
+		if t.failureCount%reportInterval == maxBlockingFailures {
+			t.options.OnFailure(fmt.Errorf("shard %d, %d attempts: %w", t.shard, t.failureCount, err))
+		}
 	}
 	if !e.hasBeenLoaded && (isComplete || t.failureCount >= maxBlockingFailures) {
 		t.editShard(t.shard, func(current *shardEntry) { current.hasBeenLoaded = true })
