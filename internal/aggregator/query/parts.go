@@ -22,7 +22,7 @@ type readerPart struct {
 // each group of queries.
 func (c *Coordinator) newReaderParts() []readerPart {
 	stores := image.New(image.Options{
-		GetTime: c.getTime, ListPresets: layout.ListPresetComparisons,
+		GetTime: c.getTime, GetChainTime: c.readMaintenanceTime, ListPresets: layout.ListPresetComparisons,
 		OnFailure: func(err error) { c.logger.Warn("cannot load the store image", "error", err) },
 	})
 	return []readerPart{

@@ -172,21 +172,6 @@ func (p *PairingState) replaceStore(summary StoreSummary) {
 	p.stores[store] = next
 }
 
-// FindMedianRelease returns the Unix time up to which the shard's median store with a state has released, or 0.
-func (p *PairingState) FindMedianRelease() int64 {
-	times := make([]int64, 0, len(p.stores))
-	for store := range p.stores {
-		if summary := p.getStore(store).Summary; summary != nil {
-			times = append(times, summary.ReleasedThrough)
-		}
-	}
-	if len(times) == 0 {
-		return 0
-	}
-	slices.Sort(times)
-	return times[len(times)/2]
-}
-
 // IterateUnfinishedDays yields each day of which only some hours are known, with some of those stores.
 func (p *PairingState) IterateUnfinishedDays(yield func(cell.Day, Bitmap) bool) {
 	t := &p.snapshot.states

@@ -10,33 +10,36 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// detailLeadTime is how long before a day starts the hours that it will be compared with are loaded.
-const detailLeadTime = 2 * time.Hour
-
 // detailPlan says which hours the presets of some business days read.
 type detailPlan struct {
-	// days has those of every store, and offsets those of the presets.
-	days, offsets []cell.Day
+	// days has those of every store, and comparedDays the later days of the presets, by offset.
+	days         []cell.Day
+	comparedDays map[cell.Day]cell.DayRange
 }
 
-// planDetail returns the plan of the business days that a shard's stores have at now, or soon will.
-func planDetail(schema *sums.Schema, now time.Time, listPresets func(today cell.Day) sums.Presets) (p detailPlan) {
-	var currentDays []cell.Day
+// listCurrentDays returns the business days that a shard's stores have at now, and the day after them.
+func listCurrentDays(schema *sums.Schema, now time.Time) cell.DayRange {
+	days := cell.DayRange{First: cell.MaxDay}
 	var calendars []sums.Calendar
 	for _, c := range schema.Calendars {
-		if slices.Contains(calendars, c) {
-			continue
-		}
-		calendars = append(calendars, c)
-		for _, instant := range [...]time.Time{now, now.Add(detailLeadTime)} {
-			if day, _ := c.(*layout.Calendar).Rules.GetSlot(instant); !slices.Contains(currentDays, day) {
-				currentDays = append(currentDays, day)
-			}
+		if !slices.Contains(calendars, c) {
+			day, _ := c.(*layout.Calendar).Rules.GetSlot(now)
+			days, calendars = cell.DayRange{First: min(days.First, day), Last: max(days.Last, day+1)}, append(calendars, c)
 		}
 	}
-	for _, today := range currentDays {
-		for offset, ranges := range listPresets(today) {
-			p.offsets = append(p.offsets, offset)
+	return days
+}
+
+func planDetail(currentDays cell.DayRange, listPresets func(today cell.Day) sums.Presets) detailPlan {
+	p := detailPlan{comparedDays: map[cell.Day]cell.DayRange{}}
+	for today := currentDays.First; today <= currentDays.Last; today++ {
+		presets := listPresets(today)
+		for offset, ranges := range presets {
+			compared := presets.GetDays(offset)
+			if other, found := p.comparedDays[offset]; found {
+				compared = cell.DayRange{First: min(compared.First, other.First), Last: max(compared.Last, other.Last)}
+			}
+			p.comparedDays[offset] = compared
 			for _, days := range ranges {
 				// A short range has a chart by hour. A long one has the heat map of its last whole day, and ends in open days.
 				if days.CountDays() > cell.DaysPerWeek {
@@ -52,8 +55,8 @@ func planDetail(schema *sums.Schema, now time.Time, listPresets func(today cell.
 		}
 	}
 	slices.Sort(p.days)
-	slices.Sort(p.offsets)
-	return detailPlan{slices.Compact(p.days), slices.Compact(p.offsets)}
+	p.days = slices.Compact(p.days)
+	return p
 }
 
 // listRows returns the rows that the presets read. A comparison cuts both days of a pair at the last hour that is known
@@ -72,9 +75,13 @@ func (p *detailPlan) listRows(pairing *sums.PairingState, storeCount int) map[ce
 	}
 	for day, stores := range pairing.IterateUnfinishedDays {
 		addRows(day, stores)
-		for _, offset := range p.offsets {
-			addRows(day-offset, stores)
-			addRows(day+offset, stores)
+		for offset, compared := range p.comparedDays {
+			if compared.Contains(day) {
+				addRows(day-offset, stores)
+			}
+			if compared.Contains(day + offset) {
+				addRows(day+offset, stores)
+			}
 		}
 	}
 	return rows

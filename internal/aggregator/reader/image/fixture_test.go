@@ -75,7 +75,7 @@ func newFixture(t testing.TB, seed uint64, storeCount int) *fixture {
 	f.shard = sums.NewDirectory(memfs.New(nil), slog.New(slog.DiscardHandler), nil).GetShard(0)
 	f.editCatalog(func(catalog *chain.Catalog) { f.addStores(catalog, storeCount) })
 	f.image = New(Options{
-		GetTime:   func() time.Time { return firstDay.Time() }, // The chain's time is then that of its median store.
+		GetTime: firstDay.Time, GetChainTime: func() time.Time { return f.today.Time().Add(6 * time.Hour) },
 		OnFailure: func(error) {},
 		ListPresets: func(_ *chain.Catalog, today cell.Day) sums.Presets {
 			return listPresets(today)
@@ -90,7 +90,7 @@ func listPresets(today cell.Day) sums.Presets {
 	for _, dayCount := range [...]cell.Day{1, 3, 28} {
 		ranges = append(ranges, cell.DayRange{First: today + 1 - dayCount, Last: today})
 	}
-	return sums.Presets{7: ranges, 28: ranges}
+	return sums.Presets{7: ranges, 28: ranges, 21: {{First: today - 30, Last: today - 14}}}
 }
 
 func (f *fixture) requireSuccess(err error) {
@@ -301,7 +301,9 @@ func (f *fixture) seal(hasSection bool) (encoded []byte) {
 
 // maintain does one round of Maintain.
 func (f *fixture) maintain() {
-	f.task.run(f.Context(), f.GetLayout(), f.image.options.GetTime(), make(chan struct{}, 1))
+	env := environment{layout: f.GetLayout()}
+	f.image.readTimes(&env)
+	f.task.run(f.Context(), env, make(chan struct{}, 1))
 }
 
 // pinnedCut is a view, and the replica's sums at its cut.

@@ -14,9 +14,10 @@ import (
 
 // Options configures an Image.
 type Options struct {
-	// GetTime and ListPresets decide which days have hours. No sum depends on them.
-	GetTime     func() time.Time
-	ListPresets func(catalog *chain.Catalog, today cell.Day) sums.Presets
+	// GetTime, which is the clock of retention, GetChainTime and ListPresets decide which days have hours. No sum depends
+	// on them.
+	GetTime, GetChainTime func() time.Time
+	ListPresets           func(catalog *chain.Catalog, today cell.Day) sums.Presets
 	// OnFailure is told why the loads of a shard keep failing. They are repeated.
 	OnFailure func(error)
 }

@@ -61,7 +61,6 @@ func TestReadsEqualThoseOfTheReplica(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, seed, [...]int{9, 62, 70}[seed%3])
-			f.image.options.GetTime = func() time.Time { return f.today.Time().Add(6 * time.Hour) }
 			f.loadHistory()
 			var pins []pinnedCut
 			servedCount, readCount := 0, 0
@@ -126,7 +125,6 @@ func TestNextDayIsLoadedBeforeItStarts(t *testing.T) {
 	f := newFixture(t, 2, 30)
 	f.loadHistory()
 	for range 3 {
-		f.image.options.GetTime = func() time.Time { return (f.today + 1).Time().Add(-time.Hour) }
 		f.maintain()
 		f.today++
 		f.releaseHours(func() { f.requirePresets(30) })

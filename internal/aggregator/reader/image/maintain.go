@@ -19,8 +19,8 @@ import (
 const (
 	// maintenanceInterval is the longest time for which a shard lacks hours, or waits after a failed load.
 	maintenanceInterval = 250 * time.Millisecond
-	// planInterval is the step of the time for which the hours are planned. It is well below detailLeadTime.
-	planInterval = 15 * time.Minute
+	// timeInterval is that between two readings of the chain's time. The next day's hours are loaded a day ahead.
+	timeInterval = time.Second
 	// maxConcurrentLoads bounds the memory of the replies, and the replicas' cores that they take.
 	maxConcurrentLoads = 3
 	// maxBlockingFailures is the number of consecutive failed loads after which a shard no longer keeps the node from
@@ -37,18 +37,26 @@ type shardTask struct {
 	// completed is the input of the last run that left nothing to do.
 	completed    taskInput
 	failureCount int
-	// plan is that of plannedLayout at plannedTime.
+	// plan is that of plannedDays under plannedLayout.
 	plan          detailPlan
 	plannedLayout *layout.Layout
-	plannedTime   time.Time
+	plannedDays   cell.DayRange
 }
 
 type taskInput struct {
-	id     cut.ID
-	chain  *versionChain
-	layout *layout.Layout
-	// clock is a multiple of planInterval.
-	clock time.Time
+	id    cut.ID
+	chain *versionChain
+	environment
+}
+
+// environment is what decides the hours that a shard needs, beside its own state. The times are whole hours.
+type environment struct {
+	layout           *layout.Layout
+	clock, chainTime time.Time
+}
+
+func (m *Image) readTimes(env *environment) {
+	env.clock, env.chainTime = m.options.GetTime().Truncate(time.Hour), m.options.GetChainTime().Truncate(time.Hour)
 }
 
 // Maintain implements reader.Part.
@@ -59,21 +67,27 @@ func (m *Image) Maintain(ctx context.Context, owners reader.Owners) {
 	var tasks []*shardTask
 	ticker, permits := time.NewTicker(maintenanceInterval), make(chan struct{}, maxConcurrentLoads)
 	defer ticker.Stop()
+	var env environment
+	var lastReadTime time.Time
 	for ctx.Err() == nil {
-		l, clock := owners.GetLayout(), m.options.GetTime().Truncate(planInterval)
+		env.layout = owners.GetLayout()
+		if time.Since(lastReadTime) >= timeInterval || !m.IsLoaded() {
+			lastReadTime = time.Now()
+			m.readTimes(&env)
+		}
 		for shard, e := range m.view.Load().shards {
 			if shard == len(tasks) {
 				tasks = append(tasks, &shardTask{Image: m, owners: owners, shard: chain.ShardCode(shard)})
 			}
-			t := tasks[shard]
-			if e.version == nil || l == nil || shard >= len(l.Shards) || t.isRunning.Load() ||
-				t.completed == (taskInput{e.id, e.chain, l, clock}) {
+			t, env := tasks[shard], env
+			if e.version == nil || shard >= len(env.layout.Shards) || t.isRunning.Load() ||
+				t.completed == (taskInput{e.id, e.chain, env}) {
 				continue
 			}
 			t.isRunning.Store(true)
 			group.Go(func() {
 				defer t.isRunning.Store(false)
-				t.run(ctx, l, clock, permits)
+				t.run(ctx, env, permits)
 			})
 		}
 		select {
@@ -102,23 +116,23 @@ func (m *Image) applySections(ctx context.Context) {
 
 func (t *shardTask) getEntry() shardEntry { return t.view.Load().shards[t.shard] }
 
-func (t *shardTask) run(ctx context.Context, l *layout.Layout, clock time.Time, permits chan struct{}) {
-	e, schema := t.getEntry(), l.Shards[t.shard].Schema
+func (t *shardTask) run(ctx context.Context, env environment, permits chan struct{}) {
+	e, schema := t.getEntry(), env.layout.Shards[t.shard].Schema
 	isComplete, err := false, error(nil)
 	if e.sums != nil {
 		shard, isOpen := e.open(schema)
-		isComplete = isOpen && len(t.keepHours(shard, l, clock)) == 0
+		isComplete = isOpen && len(t.keepHours(shard, env)) == 0
 		if !isOpen {
 			t.editShard(t.shard, func(current *shardEntry) { t.dropSums(current, current.id) })
 		}
 	}
 	if !isComplete {
 		permits <- struct{}{}
-		e, isComplete, err = t.loadShard(ctx, l, clock)
+		e, isComplete, err = t.loadShard(ctx, env)
 		<-permits
 	}
 	if isComplete {
-		t.completed, t.failureCount = taskInput{e.id, e.chain, l, clock}, 0
+		t.completed, t.failureCount = taskInput{e.id, e.chain, env}, 0
 	}
 	if err != nil && ctx.Err() == nil {
 		t.failureCount++
@@ -132,25 +146,19 @@ func (t *shardTask) run(ctx context.Context, l *layout.Layout, clock time.Time, 
 }
 
 // keepHours returns the result of shardSums.keepHours for the presets of the shard's current days.
-func (t *shardTask) keepHours(shard Shard, l *layout.Layout, clock time.Time) []dayStores {
-	now := clock
-	if released := time.Unix(shard.FindMedianRelease(), 0).Truncate(planInterval); released.After(now) {
-		now = released // The chain's time is the later of the two.
-	}
-	schema := shard.GetSchema()
-	if t.plannedLayout != l || !t.plannedTime.Equal(now) {
-		listPresets := func(today cell.Day) sums.Presets { return t.options.ListPresets(l.Catalog, today) }
-		t.plan, t.plannedLayout, t.plannedTime = planDetail(schema, now, listPresets), l, now
+func (t *shardTask) keepHours(shard Shard, env environment) []dayStores {
+	schema, catalog := shard.GetSchema(), env.layout.Catalog
+	if days := listCurrentDays(schema, env.chainTime); t.plannedLayout != env.layout || t.plannedDays != days {
+		listPresets := func(today cell.Day) sums.Presets { return t.options.ListPresets(catalog, today) }
+		t.plan, t.plannedLayout, t.plannedDays = planDetail(days, listPresets), env.layout, days
 	}
 	needed := t.plan.listRows(shard.PairingState, len(schema.Stores))
-	return shard.sums.keepHours(needed, findFirstRetainedDay(l.Catalog, clock.Add(-clockMargin)))
+	return shard.sums.keepHours(needed, findFirstRetainedDay(catalog, env.clock.Add(-clockMargin)))
 }
 
 // loadShard loads what the shard lacks. It returns the entry of which it has loaded the hours, if isComplete is set.
-func (t *shardTask) loadShard(
-	ctx context.Context, l *layout.Layout, clock time.Time,
-) (e shardEntry, isComplete bool, err error) {
-	schema := l.Shards[t.shard].Schema
+func (t *shardTask) loadShard(ctx context.Context, env environment) (e shardEntry, isComplete bool, err error) {
+	schema := env.layout.Shards[t.shard].Schema
 	load := func(request []byte) ([]byte, error) {
 		return t.owners.Load(ctx, []chain.ShardCode{t.shard}, []cut.ID{e.id}, request)
 	}
@@ -177,7 +185,7 @@ func (t *shardTask) loadShard(
 	if !isOpen {
 		return e, false, errOtherProducts
 	}
-	if missing := t.keepHours(shard, l, clock); len(missing) > 0 {
+	if missing := t.keepHours(shard, env); len(missing) > 0 {
 		var reply []byte
 		reply, err = load(encodeHoursRequest(missing))
 		if err == nil {
