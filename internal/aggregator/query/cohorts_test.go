@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,19 +24,19 @@ import (
 // cohortPartIndex is the position of the cohorts in newReaderParts.
 const cohortPartIndex = 0
 
-// refreshCohorts has a node load what its cohorts lack, and apply all frames.
-func (c *testCluster) refreshCohorts(nodeIndex int) {
+// refreshCohorts has a node load what its cohorts lack, and apply all frames. It reports whether they have loaded anew.
+func (c *testCluster) refreshCohorts(nodeIndex int) (hasLoaded bool) {
 	c.t.Helper()
 	c.sealCuts()
 	node := c.nodes[nodeIndex]
 	part := node.parts[cohortPartIndex].Part.(*cohort.Part)
-	if err := part.Refresh(c.t.Context(), node.reader.GetOwners(cohortPartIndex)); err != nil {
-		c.t.Fatal(err)
-	}
+	hasLoaded, err := part.Refresh(c.t.Context(), node.reader.GetOwners(cohortPartIndex))
+	assertEqual(c.t, err, nil)
+	return hasLoaded
 }
 
 // addStoreAndCategory edits the chain file, so the folded products gain the category too.
-func (g *generator) addStoreAndCategory() {
+func (g *generator) addStoreAndCategory(hasNewShard bool) {
 	code := len(g.stores)
 	g.file.Stores = append(g.file.Stores, chainfile.FileStore{
 		ID: fmt.Sprint("S", code), Region: "east", TimeZone: pick(g, "America/Chicago", "Europe/Berlin"),
@@ -43,16 +44,24 @@ func (g *generator) addStoreAndCategory() {
 	})
 	g.file.Categories = append(g.file.Categories, chainfile.FileCategory{ID: fmt.Sprint("new", code), Department: "d1"})
 	g.stores = append(g.stores, storeState{})
-	g.installFile()
+	g.installFile(hasNewShard)
 }
 
-func (g *generator) installFile() {
-	old := g.catalog
+func (g *generator) installFile(hasNewShard bool) {
+	old := new(*g.catalog)
+	old.Stores = slices.Clone(old.Stores)
+	for index := range old.Stores { // The file has none of the changes of editStore, and so reverts them.
+		old.Stores[index].Calendar = old.Stores[index].Calendar[:1]
+	}
 	g.file.Aggregators = buildAggregators(len(g.nodes))
 	next := compileFile(g.t, g.file, old)
 	next.Placement = old.Placement
 	for index := range next.Stores {
 		next.Stores[index].Shard = old.Stores[index%len(old.Stores)].Shard
+	}
+	if hasNewShard {
+		next.Stores[len(old.Stores)].Shard = chain.ShardCode(len(old.Placement.Shards))
+		next.Placement.Shards = append(slices.Clip(old.Placement.Shards), old.Placement.Shards[0])
 	}
 	g.db.SetCatalog(next)
 	g.changeCatalog(func(c *chain.Catalog) { *c = *next })
@@ -65,7 +74,7 @@ func (g *generator) moveCategories() {
 			g.file.Categories[index].Department = pick(g, g.file.Departments...).ID
 		}
 	}
-	g.installFile()
+	g.installFile(false)
 }
 
 // newCohortGenerator returns a chain whose today is its last day.
@@ -184,12 +193,11 @@ func TestCohortsEqualTheOwners(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			g := newCohortGenerator(t, seed, func(g *generator, catalog *chain.Catalog) {
-				adjustForDoubts(g, catalog)
-				catalog.HourlyRetentionDays = pick(g, 400, 400, 30, 35)
-			})
+			g := newCohortGenerator(t, seed, adjustForDoubts)
+			// Storage keeps its retention, since it accepts no change of an expired day.
+			g.changeCatalog(func(c *chain.Catalog) { c.HourlyRetentionDays = pick(g, 400, 7, 8, 30) })
 			queryCount, ownerCount := 0, 0
-			for round := range 12 {
+			for round := range 8 {
 				nodeIndex := pick(g, 0, len(g.nodes)-1)
 				g.drawCohortEvent(round)
 				if round < 2 || g.IntN(3) > 0 {
@@ -211,28 +219,46 @@ func TestCohortsEqualTheOwners(t *testing.T) {
 	}
 }
 
+// editStore changes what a store's pairs depend on.
+func (g *generator) editStore() {
+	g.changeCatalog(func(c *chain.Catalog) {
+		switch store := &c.Stores[g.IntN(len(c.Stores))]; g.IntN(5) {
+		case 0:
+			store.Closed = new(max(g.last-cell.Day(g.IntN(9)), *cmp.Or(store.Opened, new(cell.Day))))
+		case 1:
+			days := cell.DayRange{First: g.pickDay(), Last: cell.MaxDay}
+			store.WeeklyClosures = []chain.WeeklyClosure{{DayRange: days, Weekday: g.last.Time().Weekday()}}
+		case 2:
+			later := store.Calendar[len(store.Calendar)-1]
+			later.From, later.TimeZone = max(later.From+1, g.last+30), "Pacific/Honolulu"
+			store.Calendar = append(slices.Clip(store.Calendar), later)
+		case 3:
+			c.HourlyRetentionDays++
+		default:
+			store.Closures = []cell.DayRange{{First: g.last - 8, Last: g.last - 7}}
+		}
+	})
+}
+
 // drawCohortEvent changes the stores, the time, the catalog or the nodes.
 func (g *generator) drawCohortEvent(round int) {
 	now := g.now.Add(pick(g, 0, 20*time.Minute, time.Hour, 5*time.Hour))
-	switch g.IntN(12) {
+	switch g.IntN(14) {
+	case 10, 11, 12:
+		g.editStore()
 	case 0, 1, 2, 3:
 		g.publishDoubts()
 	case 4:
 		g.publishChanges(true)
 		now = now.Add(24 * time.Hour)
 	case 5:
-		pick(g, g.addStoreAndCategory, g.moveCategories)()
+		g.advanceStore(chain.StoreCode(len(g.stores)-1), nil) // publishDoubts needs a summary of all but the last.
+		pick(g, func() { g.addStoreAndCategory(g.IntN(2) == 0) }, g.moveCategories)()
 		g.advanceStore(chain.StoreCode(len(g.stores)-1), []cell.Day{g.last - 7, g.last})
 	case 6:
 		g.changeCatalog(func(c *chain.Catalog) {
-			switch store := &c.Stores[g.IntN(len(c.Stores))]; g.IntN(3) {
-			case 0:
-				store.Region = (store.Region + 1) % len(c.Regions)
-			case 1:
-				store.Closed = new(g.last - cell.Day(g.IntN(9)))
-			default:
-				store.Closures = []cell.DayRange{{First: g.last - 8, Last: g.last - 7}}
-			}
+			store := &c.Stores[g.IntN(len(c.Stores))]
+			store.Region = (store.Region + 1) % len(c.Regions)
 		})
 	case 7: // Node 0 misses a frame.
 		g.cuts.mutex.Lock()
@@ -245,7 +271,9 @@ func (g *generator) drawCohortEvent(round int) {
 		assertEqual(g.t, g.db.Checkpoint(), nil)
 	}
 	g.now = now
-	g.publishChanges(false)
+	if g.IntN(4) > 0 {
+		g.publishChanges(false)
+	}
 }
 
 // Owners are several times slower, so no usual event may leave the presets to them, even before the next load.
@@ -273,7 +301,7 @@ func TestCohortsServeThroughUsualEvents(t *testing.T) {
 			releaseHours()
 			g.nodes[0].isLagging.Store(false)
 			g.requireCohortPages("another sealer")
-			g.addStoreAndCategory()
+			g.addStoreAndCategory(false)
 			g.requireCohortPages("a new store and category")
 			releaseHours()
 			g.requireCohortPages("their first release")
@@ -283,6 +311,16 @@ func TestCohortsServeThroughUsualEvents(t *testing.T) {
 			g.last++
 			releaseHours()
 			g.requireCohortPages("the next day")
+			g.moveCategories()
+			releaseHours()
+			g.requireCohortPages("moved categories")
+			g.refreshCohorts(0)
+			for _, edit := range []func(){func() { g.addStoreAndCategory(true) }, g.editStore, g.editStore, g.editStore} {
+				edit()
+				g.advanceStore(chain.StoreCode(g.IntN(len(g.stores))), []cell.Day{g.last - 7, g.last})
+				assertEqual(t, g.refreshCohorts(0), false)
+				g.requireCohortPages("a patch")
+			}
 		})
 	}
 }

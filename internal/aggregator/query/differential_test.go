@@ -128,7 +128,14 @@ func (g *generator) publishDoubts() {
 		in := cell.Key{Day: weekStart, Slot: cell.NoSlot, View: cell.ViewWeeklyIn, Product: category}
 		out := in
 		out.View, out.Product = cell.ViewWeeklyOut, g.catalog.Departments[g.catalog.Products[category].Department].Rest
-		g.publish(chain.StoreCode(code), summary, map[cell.Key]cell.Values{in: {cents, 2, 10, 10}, out: {-cents, -2, 0, 10}})
+		changes := map[cell.Key]cell.Values{}
+		for key := range g.stores[code].cells { // The category may have had another department.
+			if key.Day == weekStart && key.View.IsWeekly() {
+				changes[key] = cell.Values{}
+			}
+		}
+		changes[in], changes[out] = cell.Values{cents, 2, 10, 10}, cell.Values{-cents, -2, 0, 10}
+		g.publish(chain.StoreCode(code), summary, changes)
 	}
 	g.now = (g.last + pick[cell.Day](g, 1, 2, 30)).Time().Add(time.Duration(g.IntN(24*60)) * time.Minute)
 	g.conflicts.Store(&replica.Conflicts{})

@@ -168,6 +168,11 @@ func (r *Reader) examineSums(l *layout.Layout, kept *keptCut) *keptSums {
 	return next
 }
 
+// GetEarlierSums returns the sums of c under the stores' entries of an earlier layout.
+func (c *OwnedCut) GetEarlierSums(earlier *layout.Layout) *sums.Snapshot {
+	return addConflictGaps(c.Sums.CopyWithStores(earlier.Shards[c.Cut.Shard].Schema), c.State)
+}
+
 // addConflictGaps adds the gaps that no summary has yet.
 func addConflictGaps(snapshot *sums.Snapshot, state *coverage.ShardState) *sums.Snapshot {
 	for index := range snapshot.Schema.Stores {

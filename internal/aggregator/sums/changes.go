@@ -19,7 +19,7 @@ import (
 const maxChangeEntries = 4 << 20
 
 var (
-	errOtherColumns   = errors.New("the snapshots of sums differ in more than added stores and products")
+	errOtherSchema    = errors.New("the schemas of the snapshots give the same cells other sums")
 	errTooManyChanges = errors.New("the snapshots of sums differ in too many cells")
 )
 
@@ -81,8 +81,9 @@ type changeFinder struct {
 	older   pairedState
 	newer   pairedState
 	// kept has the stores that both states include, and whose changes are in log.
-	kept Bitmap
-	log  []*changeLog
+	kept         Bitmap
+	log          []*changeLog
+	changedHours map[cell.Day]Bitmap
 	// offsetIndex is the position in scope.Offsets of sources, and of the comparisons of both states, which cover days.
 	offsetIndex int
 	sources     []SourceID
@@ -104,15 +105,17 @@ type pairedState struct {
 }
 
 // FindChanges returns the sums of newer minus those of older, in scope. classes has the class of each store of newer.
-// The result is valid only if the schema of newer differs in nothing but added stores and products.
+// If a product has moved to another department, the columns of the departments are undefined.
 func FindChanges(older, newer State, scope *Scope, classes []int32) (*Changes, error) {
-	if len(newer.Schema.Stores) < len(older.Schema.Stores) || !newer.Schema.Columns.keepsNumbers(older.Schema.Columns) {
-		return nil, errOtherColumns
+	changedHours, isComplete := newer.listChangedHours(older.Snapshot, scope.Offsets[0].Days)
+	if !isComplete || len(newer.Schema.Stores) < len(older.Schema.Stores) ||
+		!newer.Schema.Columns.keepsNumbers(older.Schema.Columns) {
+		return nil, errOtherSchema
 	}
 	f := &changeFinder{
 		scope: scope, classes: classes, older: pairedState{State: older, stores: older.ListStores()},
 		newer: pairedState{State: newer, stores: newer.ListStores()}, reader: NewReader(func() error { return nil }),
-		Changes: changesPool.Get().(*Changes),
+		changedHours: changedHours, Changes: changesPool.Get().(*Changes),
 	}
 	defer f.reader.Close()
 	if length := SlotCount * newer.Schema.Columns.listAll().Width; len(f.vector.Sums[0]) != length {
@@ -144,7 +147,7 @@ func (f *changeFinder) readLog() {
 			continue
 		}
 		if f.older.Schema.Columns.Fingerprint != f.newer.Schema.Columns.Fingerprint { // Cells may have changed columns.
-			f.err = errOtherColumns
+			f.err = errOtherSchema
 		}
 		for store := range f.kept.IterateStores {
 			if f.older.getVersion(store) != f.newer.getVersion(store) {
@@ -214,7 +217,7 @@ func (f *changeFinder) findOffsetChanges(offset cell.Day) {
 			f.appendCellChange(&entry.changes[index])
 		}
 	}
-	for day, stores := range f.newer.comparison.listChangedPairs(f.older.comparison, f.days) {
+	for day, stores := range f.newer.comparison.listChangedPairs(f.older.comparison, f.days, f.changedHours) {
 		f.appendChangedPairs(day, stores.setIntersection(stores, f.kept))
 	}
 	f.appendWholeStores(&f.older, -1)

@@ -152,6 +152,32 @@ func TestChangesWithoutALogReplaceTheChangedStores(t *testing.T) {
 	}
 }
 
+// longDayCalendar gives one day a repeated hour.
+type longDayCalendar struct {
+	utcCalendar
+	day cell.Day
+}
+
+func (c longDayCalendar) ListDaySlots(days cell.DayRange) []block.SlotSet {
+	slots := c.utcCalendar.ListDaySlots(days)
+	if days.Contains(c.day) {
+		slots[c.day-days.First] |= 1 << 25
+	}
+	return slots
+}
+
+func TestChangesCountTheChangedHoursOfAStore(t *testing.T) {
+	f := newPreparedFixture(t, 30)
+	for index, store := range f.Perm(len(f.cells))[:4] {
+		older := State{Snapshot: f.advance()}
+		f.schema = new(*f.schema)
+		f.schema.Calendars = slices.Clone(f.schema.Calendars)
+		f.schema.Calendars[store] = longDayCalendar{day: today - cell.Day(index)}
+		f.checkChanges(older, State{Snapshot: f.advance()})
+		f.checkChanges(State{Snapshot: f.advance().CopyWithStores(older.Schema)}, State{Snapshot: f.advance()})
+	}
+}
+
 func TestChangesFollowRetention(t *testing.T) {
 	f := newPreparedFixture(t, 70)
 	older := State{Snapshot: f.advance()}

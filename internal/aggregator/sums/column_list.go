@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
@@ -28,6 +29,8 @@ type ColumnList struct {
 	plans       sync.Map
 	targetsOnce sync.Once
 	targets     productTargets
+	// withProducts caches the result of replaceDepartments.
+	withProducts atomic.Pointer[ColumnList]
 }
 
 // NewList prepares the columns that have measures, which is indexed by column, for reading. A read may leave a column's
@@ -72,15 +75,57 @@ func (l *ColumnList) splitColumns(maxCount int) (parts []*ColumnList) {
 		return []*ColumnList{l}
 	}
 	for columns := range slices.Chunk(l.columns, maxCount) {
-		part := &ColumnList{
-			Width: len(columns), all: l.all, columns: columns, measures: l.measures, indexes: make([]int32, len(l.indexes)),
-		}
-		for index, column := range columns {
-			part.indexes[column] = int32(index + 1)
-		}
-		parts = append(parts, part)
+		parts = append(parts, l.all.newNarrowList(columns, l.measures))
 	}
 	return parts
+}
+
+// newNarrowList returns a list whose indexes are the positions in columns, which ascend.
+func (c *Columns) newNarrowList(columns []Column, measures []block.MeasureSet) *ColumnList {
+	list := &ColumnList{Width: len(columns), all: c, columns: columns, measures: measures}
+	list.indexes = make([]int32, c.GetCount())
+	for index, column := range columns {
+		list.indexes[column] = int32(index + 1)
+	}
+	return list
+}
+
+// replaceDepartments returns the list in which the products of each department take its place.
+func (l *ColumnList) replaceDepartments() *ColumnList {
+	if l.withProducts.Load() == nil {
+		columns := slices.DeleteFunc(slices.Clone(l.columns), l.all.isDepartment)
+		for index := range l.all.Products {
+			if product := &l.all.Products[index]; l.findDepartmentIndex(product) >= 0 {
+				columns = append(columns, product.Own)
+			}
+		}
+		slices.Sort(columns)
+		l.withProducts.Store(l.all.newNarrowList(slices.Compact(columns), l.all.listAll().measures))
+	}
+	return l.withProducts.Load()
+}
+
+// AddFromProducts adds the sums of l to output, through a read that has no department. That serves sums whose
+// departments are those of another catalog.
+func (l *ColumnList) AddFromProducts(output *Vector, addSums func(*Vector, *ColumnList)) {
+	list, laneCount := l.replaceDepartments(), len(output.buffer)/len(output.measures)/l.Width
+	var products Vector
+	products.Reset(output.set, laneCount*list.Width)
+	addSums(&products, list)
+	addColumn := func(source, target int, measures block.MeasureSet) {
+		for _, measure := range output.measures {
+			for lane := 0; lane < laneCount && target >= 0 && measures.Has(measure); lane++ {
+				output.Sums[measure][lane*l.Width+target] += products.Sums[measure][lane*list.Width+source]
+			}
+		}
+	}
+	for index, column := range list.columns {
+		addColumn(index, l.GetIndex(column), block.AllMeasures)
+		if column >= l.all.FirstProduct {
+			product := &l.all.Products[column-l.all.FirstProduct]
+			addColumn(index, l.findDepartmentIndex(product), product.getDepartmentMeasures())
+		}
+	}
 }
 
 // SelectUndated returns the columns that the kind Undated can have sums in. They keep their indexes.

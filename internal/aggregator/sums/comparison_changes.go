@@ -41,10 +41,46 @@ func (p pairState) selectSlots(kind Kind) block.SlotSet {
 	return 0
 }
 
+// listChangedHours returns, for some of days, the stores that have other hourly slots in old. It returns false if a day
+// with cells starts at another hour, since that changes their sums by slot.
+func (s *Snapshot) listChangedHours(old *Snapshot, days cell.DayRange) (changed map[cell.Day]Bitmap, isComplete bool) {
+	if s.Schema == old.Schema {
+		return nil, true
+	}
+	changed = map[cell.Day]Bitmap{}
+	for _, before := range old.states.calendars {
+		for _, after := range s.states.calendars {
+			if !after.stores.overlaps(before.stores) {
+				continue
+			}
+			oldSlots := before.ListDaySlots(days)
+			for index, slots := range after.ListDaySlots(days) {
+				day := days.First + cell.Day(index)
+				if before.GetStartHour(day) != after.GetStartHour(day) && s.Cells.HasDay(day) {
+					return nil, false
+				}
+				if slots == oldSlots[index] {
+					continue
+				}
+				stores := changed[day]
+				for store := range before.stores.IterateStores {
+					if after.stores.Contains(store) {
+						stores.Add(store)
+					}
+				}
+				changed[day] = stores
+			}
+		}
+	}
+	return changed, true
+}
+
 // listChangedPairs yields those of days on which some stores have another pairState or other bitmaps in old, with those
-// stores. Both comparisons cover days, and c has at least the stores of old. The bitmap is valid until the next
-// iteration.
-func (c *Comparison) listChangedPairs(old *Comparison, days cell.DayRange) iter.Seq2[cell.Day, Bitmap] {
+// stores. Both comparisons cover days, and c has at least the stores of old. changedHours is the result of
+// listChangedHours. The bitmap is valid until the next iteration.
+func (c *Comparison) listChangedPairs(
+	old *Comparison, days cell.DayRange, changedHours map[cell.Day]Bitmap,
+) iter.Seq2[cell.Day, Bitmap] {
 	return func(yield func(cell.Day, Bitmap) bool) {
 		if c.prepared == old.prepared {
 			days.First = max(days.First, min(c.first, old.first))
@@ -52,6 +88,7 @@ func (c *Comparison) listChangedPairs(old *Comparison, days cell.DayRange) iter.
 		changed := make(Bitmap, c.wordCount)
 		for day := days.First; day <= days.Last; day++ {
 			clear(changed)
+			copy(changed, changedHours[day])
 			for bitmap := range bitmapsPerDay {
 				before := old.getStores(day, bitmap)
 				for word, after := range c.getStores(day, bitmap) {

@@ -230,6 +230,20 @@ func (s *Shard) advanceStates(old, next *Snapshot) {
 	}
 }
 
+// CopyWithStores returns the snapshot under the settings and the stores' entries of an earlier schema. It has none of
+// the gaps of CopyWithGap, and its cells keep their sums.
+func (s *Snapshot) CopyWithStores(earlier *Schema) *Snapshot {
+	result, schema := *s, *earlier
+	count := min(len(earlier.Stores), len(s.Schema.Stores))
+	schema.Columns, schema.Classes = s.Schema.Columns, s.Schema.Classes
+	schema.Stores = slices.Concat(earlier.Stores[:count], s.Schema.Stores[count:])
+	schema.Calendars = slices.Concat(earlier.Calendars[:count], s.Schema.Calendars[count:])
+	result.Schema, result.prepared = &schema, nil
+	new(Shard).advanceStates(nil, &result)
+	result.finishChanges(0)
+	return &result
+}
+
 // CopyWithGap returns the snapshot in which comparisons treat a store as if its summary had gap too.
 func (s *Snapshot) CopyWithGap(store int, gap *wire.Gap) *Snapshot {
 	history := s.describeStore(store)

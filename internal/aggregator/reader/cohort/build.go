@@ -41,10 +41,13 @@ type build struct {
 // ServeLoad implements reader.Part.
 func (p *Part) ServeLoad(ctx context.Context, cuts []*reader.OwnedCut, request []byte) ([]byte, error) {
 	d := &decoder{data: request}
-	kind := d.readIndex(layersRequest + 1)
+	kind := d.readIndex(patchRequest + 1)
 	d.requireValid(len(cuts) > 0)
 	if kind == probeRequest || d.err != nil {
 		return appendUints(nil, convertToInt(p.options.HasShardSums())), d.finish()
+	}
+	if kind == patchRequest {
+		return p.servePatch(cuts[0], d)
 	}
 	states := make([]*shardState, len(cuts))
 	for index, owned := range cuts {

@@ -28,9 +28,9 @@ type catalog struct {
 	// listClosedCalendars returns those of the stores with a closed date.
 	listClosedCalendars func() []*layout.Calendar
 
-	columnDigests memo.Cache[[2]uint64]
-	frameScopes   memo.Cache[*sums.Scope]
-	clocks        memo.Cache[clock]
+	columnHashes memo.Cache[[2]uint64]
+	frameScopes  memo.Cache[*sums.Scope]
+	clocks       memo.Cache[clock]
 }
 
 func getCatalog(l *layout.Layout) *catalog {
@@ -80,72 +80,78 @@ func (c *catalog) hashStores(shard int) []uint64 {
 	return digests
 }
 
-func (c *catalog) getColumnDigests(productCount int) [2]uint64 {
+func (c *catalog) getColumnHashes(productCount int) [2]uint64 {
 	var key [binary.MaxVarintLen64]byte
-	return c.columnDigests.GetValue(binary.AppendUvarint(key[:0], uint64(productCount)), func() ([2]uint64, int) {
+	return c.columnHashes.GetValue(binary.AppendUvarint(key[:0], uint64(productCount)), func() ([2]uint64, int) {
 		numbers, departments := c.Columns.ComputeDigests(productCount)
 		return [...]uint64{numbers, departments}, 0
 	})
 }
 
-// catalogDigest describes all that one shard's sums depend on in a catalog. The sums are also valid under each later
-// catalog that only adds stores and products, or changes names, cohorts and placement.
-type catalogDigest struct {
-	shard                    chain.ShardCode
-	storeCount, productCount int
-	stores                   uint64
-	// columns holds the results of sums.Columns.ComputeDigests.
-	columns            [2]uint64
+// storeDigest describes all that one shard's sums depend on in a catalog, apart from the columns. The zero value stands
+// for sums without any store.
+type storeDigest struct {
+	storeCount int
+	hash       uint64
+}
+
+func (c *catalog) getStoreDigest(shard chain.ShardCode) storeDigest {
+	count := len(c.Shards[shard].Stores)
+	return storeDigest{count, c.listStoreDigests[shard]()[count]}
+}
+
+// hasStores reports whether sums with d are valid under c, which may have added stores, or changed names, cohorts and
+// placement.
+func (c *catalog) hasStores(shard chain.ShardCode, d storeDigest) bool {
+	return int(shard) < len(c.Shards) && d.storeCount <= len(c.Shards[shard].Stores) &&
+		c.listStoreDigests[shard]()[d.storeCount] == d.hash
+}
+
+// columnDigest describes the columns under which some sums were computed.
+type columnDigest struct {
+	productCount int
+	// hashes holds the results of sums.Columns.ComputeDigests.
+	hashes             [2]uint64
 	hasUnknownProducts bool
 }
 
-func (c *catalog) computeDigest(shard chain.ShardCode, snapshot *sums.Snapshot) catalogDigest {
-	d := catalogDigest{shard: shard, storeCount: len(c.Shards[shard].Stores), productCount: len(c.Columns.Products)}
-	d.stores, d.columns = c.listStoreDigests[shard]()[d.storeCount], c.getColumnDigests(d.productCount)
-	d.hasUnknownProducts = snapshot.MayHaveUnknownProducts()
-	return d
+func (c *catalog) getColumnDigest(snapshot *sums.Snapshot) columnDigest {
+	count := len(c.Columns.Products)
+	return columnDigest{count, c.getColumnHashes(count), snapshot.MayHaveUnknownProducts()}
 }
 
-// digestSet has the digest of each catalog under which some of a view's sums were computed. It is immutable.
-type digestSet struct {
-	digests []catalogDigest
-	lastFit atomic.Pointer[catalogFit]
+// columnSet has the digest of each part of a view's sums. It is immutable.
+type columnSet struct {
+	digests []columnDigest
+	lastFit atomic.Pointer[columnFit]
 }
 
-// catalogFit says which sums are valid under a catalog.
-type catalogFit struct {
-	catalog *catalog
-	// staleShards has those whose stores have changed.
-	staleShards sums.Bitmap
-	// hasDepartments implies hasColumns.
-	hasColumns, hasDepartments bool
+// columnFit says which columns are valid under a catalog. hasDepartments implies hasProducts.
+type columnFit struct {
+	columns                     *sums.Columns
+	hasProducts, hasDepartments bool
 }
 
-func (s *digestSet) copyWith(digests []catalogDigest) *digestSet {
+func (s *columnSet) copyWith(digests []columnDigest) *columnSet {
 	for _, digest := range digests {
 		if !slices.Contains(s.digests, digest) {
-			s = &digestSet{digests: append(slices.Clip(s.digests), digest)}
+			s = &columnSet{digests: append(slices.Clip(s.digests), digest)}
 		}
 	}
 	return s
 }
 
-func (s *digestSet) getFit(c *catalog) *catalogFit {
-	if fit := s.lastFit.Load(); fit != nil && fit.catalog == c {
+func (s *columnSet) getFit(c *catalog) *columnFit {
+	if fit := s.lastFit.Load(); fit != nil && fit.columns == c.Columns {
 		return fit
 	}
-	fit, productCount := &catalogFit{catalog: c, hasColumns: true, hasDepartments: true}, len(c.Columns.Products)
+	fit := &columnFit{columns: c.Columns, hasProducts: true, hasDepartments: true}
 	for _, d := range s.digests {
-		if int(d.shard) >= len(c.Shards) || d.storeCount > len(c.Shards[d.shard].Stores) ||
-			c.listStoreDigests[d.shard]()[d.storeCount] != d.stores || d.hasUnknownProducts && d.productCount < productCount {
-			fit.staleShards.Add(int(d.shard))
-		}
-		var columns [2]uint64
-		if d.productCount <= productCount {
-			columns = c.getColumnDigests(d.productCount)
-		}
-		fit.hasColumns = fit.hasColumns && d.productCount <= productCount && columns[0] == d.columns[0]
-		fit.hasDepartments = fit.hasDepartments && fit.hasColumns && columns[1] == d.columns[1]
+		addedCount := len(c.Columns.Products) - d.productCount
+		hashes := c.getColumnHashes(min(d.productCount, len(c.Columns.Products)))
+		fit.hasProducts = fit.hasProducts && hashes[0] == d.hashes[0] &&
+			(addedCount == 0 || addedCount > 0 && !d.hasUnknownProducts)
+		fit.hasDepartments = fit.hasDepartments && fit.hasProducts && hashes[1] == d.hashes[1]
 	}
 	s.lastFit.Store(fit)
 	return fit

@@ -97,6 +97,10 @@ func (d *decoder) readStores() []chain.StoreCode {
 	return stores
 }
 
+func (d *decoder) readStoreDigest() storeDigest {
+	return storeDigest{d.readIndex(chain.MaxStores + 1), d.readUint()}
+}
+
 func (d *decoder) readScope() (scope sums.Scope) {
 	scope.WeekStart, scope.FirstRecentDay = d.readDay(), d.readDay()
 	for range d.readCount() {
@@ -104,6 +108,7 @@ func (d *decoder) readScope() (scope sums.Scope) {
 		d.requireValid((o.Offset == 0) == (len(scope.Offsets) == 0) && 0 <= o.Offset && o.Offset <= o.Days.First)
 		scope.Offsets = append(scope.Offsets, o)
 	}
+	d.requireValid(len(scope.Offsets) > 0)
 	return scope
 }
 
@@ -129,6 +134,13 @@ func appendStores(output []byte, stores []chain.StoreCode) []byte {
 	var previous chain.StoreCode
 	for _, code := range stores {
 		output, previous = appendUints(output, code-previous), code
+	}
+	return output
+}
+
+func appendStoreDigests(output []byte, digests ...storeDigest) []byte {
+	for _, d := range digests {
+		output = appendUints(output, uint64(d.storeCount), d.hash)
 	}
 	return output
 }

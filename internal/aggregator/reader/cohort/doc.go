@@ -11,5 +11,6 @@
 //	view.go, changed_sums.go  following the frames
 //	read.go                   what a View serves, and reading it
 //	load.go, build.go         a new generation: on the reader, and on a replica
+//	patches.go                what a new shard or an edit of its stores changes without a cut
 //	layers.go                 what the chain's time changes for closed stores
 package cohort

@@ -79,10 +79,7 @@ func (v *View) listLayerTimes(c *catalog, now int64) (times []int64) {
 
 // loadLayers gives the view in slot those of its layers that it lacks, and drops the others.
 func (p *Part) loadLayers(ctx context.Context, owners reader.Owners, slot int) error {
-	v, c := p.views[slot].Load(), getCatalog(owners.GetLayout())
-	if v == nil {
-		return nil
-	}
+	v, c := p.views[slot].Load(), p.getCatalog()
 	now, _ := p.getTime()
 	var layers []*layer
 	missingTimes := slices.DeleteFunc(v.listLayerTimes(c, now), func(instant int64) bool {
@@ -92,7 +89,7 @@ func (p *Part) loadLayers(ctx context.Context, owners reader.Owners, slot int) e
 		}
 		return kept != nil
 	})
-	if len(missingTimes) == 0 {
+	if len(missingTimes) == 0 || !v.hasCompleteShards(c) {
 		return nil
 	}
 	request := appendUints(appendScope([]byte{layersRequest}, &v.scope), len(missingTimes))
@@ -110,6 +107,9 @@ func (p *Part) loadLayers(ctx context.Context, owners reader.Owners, slot int) e
 			if err != nil {
 				return err
 			}
+			if slices.ContainsFunc(added, func(s *section) bool { return !c.hasStores(s.shard, s.stores) }) {
+				return errOtherShape
+			}
 			sections[index] = append(sections[index], added...)
 		}
 	}
@@ -120,7 +120,7 @@ func (p *Part) loadLayers(ctx context.Context, owners reader.Owners, slot int) e
 		if current.generation == v.generation && current.layerEpoch == v.layerEpoch {
 			current.layers = layers
 			for _, s := range slices.Concat(sections...) {
-				current.adoptSection(s) // The view gets their catalogs, and loses the cohorts that they divide.
+				current.adoptSection(s) // The view gets their columns, and loses the cohorts that they divide.
 			}
 		}
 	})

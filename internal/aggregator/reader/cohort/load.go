@@ -23,6 +23,7 @@ const (
 	probeRequest = iota
 	sumsRequest
 	layersRequest
+	patchRequest
 )
 
 var errReplicaStarting = errors.New("a replica is still building the sums of its shards")
@@ -123,17 +124,17 @@ func (p *Part) loadGeneration(
 	if err != nil {
 		return err
 	}
-	v := newView(s, packed, len(c.Shards))
+	v := newView(s, packed, p.isIncomplete)
 	for _, added := range sections {
-		shard := added.digests[0].shard
-		v = v.copyWithSection(shard, cuts[shard], added)
+		v.setShard(added.shard, cuts[added.shard], added.stamp)
+		v.addSection(added)
 	}
 	p.followRecordedFrames(v)
 	p.views[incomingSlot].Load().applyAllMoves()
-	if !p.views[incomingSlot].Load().hasAllShards(c) {
+	if p.views[incomingSlot].Load().hasDroppedShards() {
 		return errors.New("a frame without the cohorts' changes arrived during the load")
 	}
-	err = p.loadLayers(ctx, owners, incomingSlot)
+	err = p.completeView(ctx, owners, incomingSlot)
 	p.endLoad(true) // Without its layers, it still serves the past days.
 	return err
 }

@@ -21,6 +21,8 @@ import (
 
 const (
 	maintenanceInterval = 250 * time.Millisecond
+	// minRepeatDelay limits the rate of the loads that declined reads ask for.
+	minRepeatDelay = 10 * time.Millisecond
 	// After a load that failed, or whose sums did not last for maxLoadDelay, the time until the next doubles up to that.
 	// An import can invalidate one load after another.
 	maxLoadDelay = time.Minute
@@ -52,7 +54,9 @@ type Part struct {
 	options Options
 	views   [incomingSlot + 1]atomic.Pointer[View]
 	// isLoading is set while the node lacks sums, and expects to get them soon.
-	isLoading atomic.Bool
+	isLoading    atomic.Bool
+	isIncomplete chan struct{} // See generation.
+	catalogs     recentCatalogs
 	// builds holds a *build by its shape and shards.
 	builds sync.Map
 	// recentTime is nil unless Maintain is running. Reading the chain's time for each frame would cost 0.2 ms.
@@ -81,7 +85,7 @@ func (p *Part) getTime() (now int64, today cell.Day) {
 
 // New returns a Part without sums.
 func New(options Options) *Part {
-	p := &Part{options: options}
+	p := &Part{options: options, isIncomplete: make(chan struct{}, 1)}
 	p.isLoading.Store(true)
 	return p
 }
@@ -92,7 +96,7 @@ func (p *Part) StageChanges(shard chain.ShardCode, encoded []byte) (staged any, 
 	if err != nil {
 		return nil, 0, err
 	}
-	s.catalog = getCatalog(p.options.GetLayout())
+	s.catalog = p.getCatalog()
 	s.catalog.listCohorts() // ApplyChanges may need them.
 	return s, byteCount, nil
 }
@@ -180,15 +184,25 @@ func (p *Part) editView(slot int, edit func(*View)) {
 	p.views[slot].Store(&next)
 }
 
-// Refresh does at once all that Maintain would do soon, and must not run beside it.
-func (p *Part) Refresh(ctx context.Context, owners reader.Owners) error {
-	c, l := getCatalog(owners.GetLayout()), loader{Part: p}
+// Refresh does at once all that Maintain would do soon, and must not run beside it. It reports whether that took
+// a new generation.
+func (p *Part) Refresh(ctx context.Context, owners reader.Owners) (hasLoaded bool, err error) {
+	c, l := p.getCatalog(), loader{Part: p}
 	_, today := p.getTime()
-	if _, isCurrent := l.checkView(p.views[servingSlot].Load(), c, today); !isCurrent {
-		return p.loadGeneration(ctx, owners, c, today, budget.Interactive)
+	err = p.completeView(ctx, owners, servingSlot)
+	if _, isCurrent := l.checkView(p.views[servingSlot].Load(), c, today); !isCurrent || err != nil {
+		return true, p.loadGeneration(ctx, owners, c, today, budget.Interactive)
 	}
 	p.views[servingSlot].Load().applyAllMoves()
-	return p.loadLayers(ctx, owners, servingSlot)
+	return false, nil
+}
+
+// completeView loads the patches and the layers that the view in slot lacks.
+func (p *Part) completeView(ctx context.Context, owners reader.Owners, slot int) error {
+	if p.views[slot].Load() == nil {
+		return nil
+	}
+	return errors.Join(p.loadPatches(ctx, owners, slot), p.loadLayers(ctx, owners, slot))
 }
 
 // Maintain implements reader.Part.
@@ -197,7 +211,8 @@ func (p *Part) Maintain(ctx context.Context, owners reader.Owners) {
 	var group conc.WaitGroup
 	defer group.Wait()
 	group.Go(func() {
-		repeatUntilDone(ctx, func() {
+		repeatUntilDone(ctx, nil, func() {
+			p.getCatalog()
 			now, today := p.options.GetTime()
 			p.recentTime.Store(&chainTime{now, today})
 			if v := p.views[servingSlot].Load(); v != nil {
@@ -206,17 +221,18 @@ func (p *Part) Maintain(ctx context.Context, owners reader.Owners) {
 		})
 	})
 	group.Go(func() {
-		repeatUntilDone(ctx, func() {
-			if err := p.loadLayers(ctx, owners, servingSlot); err != nil {
-				p.options.Logger.Debug("cannot load the cohorts' sums at the chain's time", "error", err)
+		repeatUntilDone(ctx, p.isIncomplete, func() {
+			if err := p.completeView(ctx, owners, servingSlot); err != nil {
+				p.options.Logger.Debug("cannot complete the cohorts' sums", "error", err)
 			}
 		})
 	})
 	l := &loader{Part: p, owners: owners}
-	repeatUntilDone(ctx, func() { l.loadIfDue(ctx) })
+	repeatUntilDone(ctx, nil, func() { l.loadIfDue(ctx) })
 }
 
-func repeatUntilDone(ctx context.Context, work func()) {
+// repeatUntilDone calls work each maintenanceInterval, and soon after each signal of isDue, which may be nil.
+func repeatUntilDone(ctx context.Context, isDue <-chan struct{}, work func()) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -224,6 +240,8 @@ func repeatUntilDone(ctx context.Context, work func()) {
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
+		case <-isDue:
+			time.Sleep(minRepeatDelay)
 		}
 	}
 }
@@ -242,14 +260,14 @@ type loader struct {
 	currentCatalog *catalog
 }
 
-// hasAllShards reports whether v follows every shard of c that has stores.
-func (v *View) hasAllShards(c *catalog) bool {
-	for shard := range c.Shards {
-		if len(c.Shards[shard].Stores) > 0 && (shard >= len(v.cuts) || v.cuts[shard] == cut.ID{}) {
-			return false
+// hasDroppedShards reports whether v has missed changes, which only a new generation can make up for.
+func (v *View) hasDroppedShards() bool {
+	for shard, s := range v.stamps {
+		if s != nil && v.cuts[shard] == (cut.ID{}) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // checkView reports whether v, which may be nil, serves most pages, and whether it is also all that a new one would be.
@@ -257,20 +275,19 @@ func (l *loader) checkView(v *View, c *catalog, today cell.Day) (isUsable, isCur
 	if v == nil {
 		return false, false
 	}
-	fit := v.digests.getFit(c)
-	if !v.hasAllShards(c) || !fit.hasDepartments || len(fit.staleShards) > 0 || v.dividedCohorts.Contains(0) ||
-		today < v.today || today > v.today+1 {
+	fit := v.columnSet.getFit(c)
+	if v.hasDroppedShards() || !fit.hasProducts || v.dividedCohorts.Contains(0) || today < v.today || today > v.today+1 {
 		return false, false
 	}
 	if (l.currentMembers != v.members || l.currentCatalog != c) && v.members.addStores(c).includes(c.getMembership()) {
 		l.currentMembers, l.currentCatalog = v.members, c
 	}
-	return true, l.currentMembers == v.members && l.currentCatalog == c && today == v.today &&
+	return true, l.currentMembers == v.members && l.currentCatalog == c && today == v.today && fit.hasDepartments &&
 		len(v.dividedCohorts) == 0 && v.changedBytes.Load() < maxChangedBytes
 }
 
 func (l *loader) loadIfDue(ctx context.Context) {
-	c := getCatalog(l.owners.GetLayout())
+	c := l.getCatalog()
 	_, today := l.getTime()
 	isUsable, isCurrent := l.checkView(l.views[servingSlot].Load(), c, today)
 	if isCurrent || time.Since(l.endTime) < l.delay {

@@ -36,6 +36,8 @@ type Sums struct {
 	Sets  []Set
 	view  *View
 	layer *layer // Nil if the chain's time changes nothing.
+	// readsProducts means that a category has moved since the load, so a department is read as its products.
+	readsProducts bool
 }
 
 // FindSums returns false unless the view has exactly the sums that the shards would give for q.
@@ -55,9 +57,9 @@ func (v *View) FindSums(q *Query) (_ Sums, isFound bool) {
 	if s.Sets == nil {
 		return Sums{}, false
 	}
-	fit := v.digests.getFit(c)
-	if !fit.hasColumns || !fit.hasDepartments && q.Columns.HasDepartments() || !v.hasCohorts(q, s.Sets) ||
-		!v.hasShards(q, fit) || !v.excludesUnavailable(q) {
+	fit := v.columnSet.getFit(c)
+	s.readsProducts = !fit.hasDepartments && q.Columns.HasDepartments()
+	if !fit.hasProducts || !v.hasCohorts(q, &s) || !v.hasShards(q, c) || !v.excludesUnavailable(q) {
 		return Sums{}, false
 	}
 	if q.ChainTime != 0 && len(q.Offsets) > 0 {
@@ -95,29 +97,29 @@ func (v *View) hasSegments(q *Query) bool {
 	})
 }
 
-func (v *View) hasCohorts(q *Query, sets []Set) bool {
+func (v *View) hasCohorts(q *Query, s *Sums) bool {
 	hasSeries, hasProducts, isValid := true, true, true
-	for _, set := range sets {
+	for _, set := range s.Sets {
 		for _, index := range set.cohorts {
 			cohort := &v.members.cohorts[index]
 			hasSeries, hasProducts = hasSeries && cohort.HasSeries, hasProducts && cohort.HasProducts
 			isValid = isValid && !v.dividedCohorts.Contains(index)
 		}
 	}
-	return isValid && (hasProducts || q.Columns.IsBefore(v.columns.FirstProduct)) &&
+	return isValid && (hasProducts || !s.readsProducts && q.Columns.IsBefore(v.columns.FirstProduct)) &&
 		(hasSeries || q.Axis == sums.NoAxis && v.hasSegments(q))
 }
 
 // hasShards reports whether the sums of each selected shard fit the catalog and the retention of q.
-func (v *View) hasShards(q *Query, fit *catalogFit) bool {
+func (v *View) hasShards(q *Query, c *catalog) bool {
 	retentionDays := cell.Day(q.Layout.Catalog.HourlyRetentionDays)
 	firstHourlyDay, firstDay := sums.FindFirstHourlyDay(retentionDays, q.RetentionTime), q.Days.First
 	for _, offset := range q.Offsets {
 		firstDay = min(firstDay, q.Days.First-offset)
 	}
 	for _, selected := range q.Selection.Shards {
-		if int(selected.Code) >= len(v.stamps) || v.stamps[selected.Code] == nil ||
-			fit.staleShards.Contains(int(selected.Code)) {
+		if !v.isComplete(selected.Code, c) {
+			v.requestCompletion()
 			return false
 		}
 		s := v.stamps[selected.Code]
@@ -181,6 +183,18 @@ type cohortRead struct {
 
 // AddSums adds read, for the stores of set, to output.
 func (s *Sums) AddSums(reader *sums.Reader, output *sums.Vector, set Set, read Read) {
+	if !s.readsProducts || !read.Columns.HasDepartments() {
+		s.addColumns(reader, output, set, read)
+		return
+	}
+	read.Columns.AddFromProducts(output, func(products *sums.Vector, columns *sums.ColumnList) {
+		read := read
+		read.Columns = columns
+		s.addColumns(reader, products, set, read)
+	})
+}
+
+func (s *Sums) addColumns(reader *sums.Reader, output *sums.Vector, set Set, read Read) {
 	v, id := s.view, read.Source
 	if id.Kind == sums.Everything {
 		if id.IsEarlier {

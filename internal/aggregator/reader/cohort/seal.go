@@ -30,6 +30,7 @@ type shardState struct {
 // which the one before it ended.
 func newShardState(owned *reader.OwnedCut) (*shardState, error) {
 	s := &shardState{catalog: getCatalog(owned.Layout), shard: owned.Cut.Shard}
+	s.stores, s.revision = s.catalog.getStoreDigest(s.shard), s.catalog.Catalog.Revision
 	for index, code := range owned.Layout.Shards[s.shard].Stores {
 		if owned.State.GetStore(index).IsUnavailable {
 			s.Excluded.Add(index)
@@ -84,6 +85,9 @@ func (p *Part) AppendChanges(output []byte, base, next *reader.OwnedCut) ([]byte
 	}
 	_, today := p.getTime()
 	scope := newer.catalog.getFrameScope(today, cell.Day(newer.time/cell.SecondsPerDay))
+	if len(scope.Offsets) == 0 {
+		return nil, fmt.Errorf("today=%s has no presets", today)
+	}
 	if older.dependsOnExpiry(scope) {
 		return nil, errExpiredPairs
 	}
@@ -128,11 +132,10 @@ func appendSection(output []byte, base, next *shardState, scope *sums.Scope) ([]
 	defer changes.Release()
 	s := section{
 		stamp: next.stamp, scope: *scope, columnCount: newer.Schema.Columns.GetCount(),
-		affectsChainTime: changes.AffectsChainTime || hasOtherRecentRetention(older, newer, scope),
-		classes:          make([][]chain.StoreCode, len(chainClasses)),
-		digests: slices.Compact([]catalogDigest{
-			older.catalog.computeDigest(older.shard, older.Snapshot), newer.catalog.computeDigest(newer.shard, newer.Snapshot),
-		}),
+		baseStores: base.stores, classes: make([][]chain.StoreCode, len(chainClasses)),
+		columns: [...]columnDigest{base.catalog.getColumnDigest(base.Snapshot), next.catalog.getColumnDigest(next.Snapshot)},
+		affectsChainTime: changes.AffectsChainTime || hasOtherRecentRetention(older, newer, scope) ||
+			!newer.catalog.hasStores(newer.shard, older.stores),
 	}
 	for index := range changes.Stores.IterateStores {
 		s.classes[classes[index]] = append(s.classes[classes[index]], codes[index])

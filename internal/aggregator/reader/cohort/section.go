@@ -19,6 +19,9 @@ const maxColumnCount = 4 * chain.MaxProducts
 
 // stamp holds what reads must know about one shard's sums at a cut.
 type stamp struct {
+	// stores is that of the catalog with revision.
+	stores   storeDigest
+	revision uint64
 	// excluded has the cut's unavailable stores, which the sums leave out.
 	excluded []chain.StoreCode
 	// firstHourlyDay is that of sums.FindFirstHourlyDay under which the pairs were formed.
@@ -33,9 +36,11 @@ type stamp struct {
 // generation whose scope it includes. It is immutable.
 type section struct {
 	stamp
+	shard chain.ShardCode
 	scope sums.Scope
-	// digests has those of the catalogs of both states.
-	digests          []catalogDigest
+	// baseStores is that of the first state, and columns has those of both.
+	baseStores       storeDigest
+	columns          [2]columnDigest
 	affectsChainTime bool
 	columnCount      int
 	// classes has the changed stores of each of the sealer's classes, ascending.
@@ -66,10 +71,9 @@ func (s *section) appendHeader(output []byte) []byte {
 	for _, days := range s.unfinishedDays {
 		output = appendDays(output, days.First, days.Last)
 	}
-	output = appendUints(appendScope(output, &s.scope), len(s.digests))
-	for _, d := range s.digests {
-		output = appendUints(output, d.storeCount, d.productCount, convertToInt(d.hasUnknownProducts))
-		output = appendUints(output, d.stores, d.columns[0], d.columns[1])
+	output = appendUints(appendStoreDigests(appendScope(output, &s.scope), s.baseStores, s.stores), s.revision)
+	for _, d := range s.columns {
+		output = appendUints(appendUints(output, d.productCount, convertToInt(d.hasUnknownProducts)), d.hashes[:]...)
 	}
 	output = appendUints(output, convertToInt(s.affectsChainTime), s.columnCount, len(s.classes))
 	for _, stores := range s.classes {
@@ -153,23 +157,24 @@ func (d *decoder) readColumns(row *sums.RowChange, columnCount int) {
 
 // decodeSection also returns the section's size in memory.
 func decodeSection(shard chain.ShardCode, data []byte) (_ *section, byteCount int, _ error) {
-	d, s := &decoder{data: data}, &section{}
+	d, s := &decoder{data: data}, &section{shard: shard}
 	s.excluded, s.firstHourlyDay, s.expiredEnd = d.readStores(), d.readDay(), d.readDay()
 	for range d.readCount() {
 		s.unfinishedDays = append(s.unfinishedDays, d.readDays())
 	}
 	s.scope = d.readScope()
-	for range d.readCount() {
-		s.digests = append(s.digests, catalogDigest{
-			shard: shard, storeCount: d.readIndex(chain.MaxStores + 1), productCount: d.readIndex(chain.MaxProducts + 1),
-			hasUnknownProducts: d.readBool(), stores: d.readUint(), columns: [...]uint64{d.readUint(), d.readUint()},
-		})
+	s.baseStores, s.stores, s.revision = d.readStoreDigest(), d.readStoreDigest(), d.readUint()
+	for index := range s.columns {
+		s.columns[index] = columnDigest{
+			productCount: d.readIndex(chain.MaxProducts + 1), hasUnknownProducts: d.readBool(),
+			hashes: [...]uint64{d.readUint(), d.readUint()},
+		}
 	}
 	s.affectsChainTime, s.columnCount = d.readBool(), d.readIndex(maxColumnCount)
 	for range d.readCount() {
 		s.classes = append(s.classes, d.readStores())
 	}
-	d.requireValid(len(d.data) >= 8 && len(s.digests) > 0)
+	d.requireValid(len(d.data) >= 8)
 	if d.err != nil {
 		return nil, 0, d.err
 	}

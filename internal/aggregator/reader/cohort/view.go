@@ -1,6 +1,7 @@
 package cohort
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -18,6 +19,8 @@ type generation struct {
 	followed []followedSums
 	// changedBytes is the size of followed.
 	changedBytes atomic.Int64
+	// isIncomplete is signalled when a read lacks a patch or a layer.
+	isIncomplete chan<- struct{}
 }
 
 // packedSums holds the loaded sums of one source and cohort.
@@ -37,23 +40,27 @@ type View struct {
 	lastMove       *move
 	// lastChanges holds, by source, the sequence of the last move with a change of it.
 	lastChanges []uint64
-	// cuts and stamps are indexed by shard. A cut is zero once the view has missed a frame of that shard.
+	// cuts and stamps are indexed by shard. A stamp is nil or absent until the view follows that shard, and its cut is
+	// zero then, and once the view has missed a frame.
 	cuts   []cut.ID
 	stamps []*stamp
 	// excluded is the union of those of stamps.
-	excluded model.StoreSet
-	digests  *digestSet
+	excluded  model.StoreSet
+	columnSet *columnSet
+	// patches has those that the sums lack. Their shards are not served meanwhile.
+	patches []*patch
 	// layerEpoch rises whenever a frame invalidates the layers.
 	layers     []*layer
 	layerEpoch uint64
 }
 
-func newView(s *shape, packed [][]packedSums, shardCount int) *View {
+func newView(s *shape, packed [][]packedSums, isIncomplete chan<- struct{}) *View {
 	v := &View{
 		generation: &generation{shape: s, packed: packed, followed: make([]followedSums, len(s.sources))},
-		members:    s.membership, lastMove: &move{columnCount: s.columns.GetCount()}, digests: &digestSet{},
-		lastChanges: make([]uint64, len(s.sources)), cuts: make([]cut.ID, shardCount), stamps: make([]*stamp, shardCount),
+		members:    s.membership, lastMove: &move{columnCount: s.columns.GetCount()}, columnSet: &columnSet{},
+		lastChanges: make([]uint64, len(s.sources)),
 	}
+	v.isIncomplete = isIncomplete
 	for index := range v.followed {
 		v.followed[index].applied = v.lastMove
 	}
@@ -70,55 +77,90 @@ type frame struct {
 	section    *section // Nil if the frame has none.
 }
 
+func (g *generation) requestCompletion() {
+	select {
+	case g.isIncomplete <- struct{}{}:
+	default:
+	}
+}
+
 // copyAfterFrame returns the successor of v, which must be the last view of its generation.
 func (v *View) copyAfterFrame(f frame) *View {
-	if int(f.shard) >= len(v.cuts) || v.cuts[f.shard] == (cut.ID{}) || v.cuts[f.shard] == f.next {
+	if v.getStamp(f.shard) == nil {
+		v.requestCompletion()
 		return v
 	}
-	if v.cuts[f.shard] == f.base && f.section != nil && f.section.scope.Includes(&v.scope) {
-		return v.copyWithSection(f.shard, f.next, f.section)
+	if v.cuts[f.shard] == (cut.ID{}) || v.cuts[f.shard] == f.next {
+		return v
 	}
-	next := *v
-	next.cuts = slices.Clone(v.cuts)
-	next.cuts[f.shard] = cut.ID{}
+	next, s := *v, f.section
+	if v.cuts[f.shard] != f.base || s == nil || !s.scope.Includes(&v.scope) {
+		next.dropShard(f.shard)
+		return &next
+	}
+	if stores := v.stamps[f.shard].stores; stores != s.baseStores &&
+		(!s.catalog.hasStores(f.shard, stores) || !s.catalog.hasStores(f.shard, s.baseStores)) {
+		next.addPatch(f.shard, stores, s.baseStores)
+	}
+	next.setShard(f.shard, f.next, s.stamp)
+	next.addSection(s)
 	return &next
 }
 
-// copyWithSection returns the successor of v in which s has led a shard to the cut id.
-func (v *View) copyWithSection(shard chain.ShardCode, id cut.ID, s *section) *View {
-	next := *v
-	next.cuts, next.stamps = slices.Clone(v.cuts), slices.Clone(v.stamps)
-	next.cuts[shard], next.stamps[shard] = id, new(s.stamp)
-	if old := v.stamps[shard]; old != nil {
-		next.stamps[shard].expiredEnd = max(old.expiredEnd, s.expiredEnd)
+func (v *View) getStamp(shard chain.ShardCode) *stamp {
+	if int(shard) < len(v.stamps) {
+		return v.stamps[shard]
 	}
-	if old := v.stamps[shard]; old == nil || !slices.Equal(old.excluded, s.excluded) {
-		next.excluded = nil
-		for _, stamp := range next.stamps {
-			for index := 0; stamp != nil && index < len(stamp.excluded); index++ {
-				next.excluded.Add(stamp.excluded[index])
+	return nil
+}
+
+// The methods from here to adoptSection change a copy of the last view, which is not yet shared.
+
+func (v *View) dropShard(shard chain.ShardCode) {
+	v.setShard(shard, cut.ID{}, *v.stamps[shard])
+	v.patches = slices.DeleteFunc(slices.Clone(v.patches), func(p *patch) bool { return p.shard == shard })
+}
+
+func (v *View) setShard(shard chain.ShardCode, id cut.ID, next stamp) {
+	old, addedCount := cmp.Or(v.getStamp(shard), &stamp{}), max(0, int(shard)+1-len(v.cuts))
+	next.expiredEnd = max(next.expiredEnd, old.expiredEnd)
+	v.cuts = slices.Concat(v.cuts, make([]cut.ID, addedCount))
+	v.stamps = slices.Concat(v.stamps, make([]*stamp, addedCount))
+	v.cuts[shard], v.stamps[shard] = id, &next
+	if !slices.Equal(old.excluded, next.excluded) {
+		v.excluded = nil
+		for _, s := range v.stamps {
+			for index := 0; s != nil && index < len(s.excluded); index++ {
+				v.excluded.Add(s.excluded[index])
 			}
 		}
 	}
+}
+
+func (v *View) dropLayers() { v.layers, v.layerEpoch = nil, v.layerEpoch+1 }
+
+// addSection appends the changes of s to the generation's moves.
+func (v *View) addSection(s *section) {
 	if s.affectsChainTime {
-		next.layers, next.layerEpoch = nil, v.layerEpoch+1
+		v.dropLayers()
 	}
-	if added := next.adoptSection(s); added != nil {
-		added.sequence, next.lastChanges = v.lastMove.sequence+1, slices.Clone(v.lastChanges)
-		for source, changes := range added.changes {
-			if len(changes) > 0 {
-				next.lastChanges[source] = added.sequence
-			}
+	added := v.adoptSection(s)
+	if added == nil {
+		return
+	}
+	added.sequence, v.lastChanges = v.lastMove.sequence+1, slices.Clone(v.lastChanges)
+	for source, changes := range added.changes {
+		if len(changes) > 0 {
+			v.lastChanges[source] = added.sequence
 		}
-		v.lastMove.next, next.lastMove = added, added
 	}
-	return &next
+	v.lastMove.next = added
+	v.lastMove = added
 }
 
-// adoptSection gives v, which is not yet shared, the catalogs and the new stores of s. It returns the changes of s, or
-// nil if there are none.
+// adoptSection gives v the columns and the new stores of s. It returns the changes of s, or nil if there are none.
 func (v *View) adoptSection(s *section) *move {
-	v.digests = v.digests.copyWith(s.digests)
+	v.columnSet = v.columnSet.copyWith(s.columns[:])
 	if len(s.sources) == 0 {
 		return nil
 	}
