@@ -24,15 +24,15 @@ import (
 // cohortPartIndex is the position of the cohorts in newReaderParts.
 const cohortPartIndex = 0
 
-// refreshCohorts has a node load what its cohorts lack, and apply all frames. It reports whether they have loaded anew.
-func (c *testCluster) refreshCohorts(nodeIndex int) (hasLoaded bool) {
+// refreshCohorts has a node load what its cohorts lack, and apply all frames.
+func (c *testCluster) refreshCohorts(nodeIndex int) cohort.LoadSource {
 	c.t.Helper()
 	c.sealCuts()
 	node := c.nodes[nodeIndex]
 	part := node.parts[cohortPartIndex].Part.(*cohort.Part)
-	hasLoaded, err := part.Refresh(c.t.Context(), node.reader.GetOwners(cohortPartIndex))
+	source, err := part.Refresh(c.t.Context(), node.reader.GetOwners(cohortPartIndex))
 	assertEqual(c.t, err, nil)
-	return hasLoaded
+	return source
 }
 
 // addStoreAndCategory edits the chain file, so the folded products gain the category too.
@@ -198,7 +198,7 @@ func TestCohortsEqualTheOwners(t *testing.T) {
 			g.changeCatalog(func(c *chain.Catalog) { c.HourlyRetentionDays = pick(g, 400, 7, 8, 30) })
 			queryCount, ownerCount := 0, 0
 			for round := range 8 {
-				nodeIndex := pick(g, 0, len(g.nodes)-1)
+				nodeIndex := pick(g, 0, min(1, len(g.nodes)-1), len(g.nodes)-1)
 				g.drawCohortEvent(round)
 				if round < 2 || g.IntN(3) > 0 {
 					g.refreshCohorts(nodeIndex)
@@ -217,6 +217,15 @@ func TestCohortsEqualTheOwners(t *testing.T) {
 			}
 		})
 	}
+}
+
+// dropFrame makes node 0 miss the next frame of shard, so that it gets a full one.
+func (g *generator) dropFrame(shard chain.ShardCode) {
+	g.cuts.mutex.Lock()
+	g.getReaderCuts(g.nodes[0], shard).applied = cut.ID{}
+	g.cuts.mutex.Unlock()
+	code := slices.IndexFunc(g.catalog.Stores, func(store chain.Store) bool { return store.Shard == shard })
+	g.advanceStore(chain.StoreCode(code), []cell.Day{g.last})
 }
 
 // editStore changes what a store's pairs depend on.
@@ -238,6 +247,9 @@ func (g *generator) editStore() {
 			store.Closures = []cell.DayRange{{First: g.last - 8, Last: g.last - 7}}
 		}
 	})
+	for index := 0; index < len(g.nodes) && g.IntN(4) > 0; index++ { // Its next frame then starts after the edit.
+		g.nodes[index].AdvanceSums()
+	}
 }
 
 // drawCohortEvent changes the stores, the time, the catalog or the nodes.
@@ -258,12 +270,10 @@ func (g *generator) drawCohortEvent(round int) {
 	case 6:
 		g.changeCatalog(func(c *chain.Catalog) {
 			store := &c.Stores[g.IntN(len(c.Stores))]
-			store.Region = (store.Region + 1) % len(c.Regions)
+			store.Region, store.IsMissing = (store.Region+1)%len(c.Regions), g.IntN(2) == 0
 		})
-	case 7: // Node 0 misses a frame.
-		g.cuts.mutex.Lock()
-		g.getReaderCuts(g.nodes[0], chain.ShardCode(g.IntN(len(g.catalog.Placement.Shards)))).applied = cut.ID{}
-		g.cuts.mutex.Unlock()
+	case 7:
+		g.dropFrame(chain.ShardCode(g.IntN(len(g.catalog.Placement.Shards))))
 	case 8:
 		g.rebuildSums(g.IntN(len(g.nodes)))
 	case 9:
@@ -276,6 +286,29 @@ func (g *generator) drawCohortEvent(round int) {
 	}
 }
 
+// Meanwhile the sealer has merged the store's changes with those of its other region.
+func TestCohortsStayExactWhenAStoreReturnsToItsRegion(t *testing.T) {
+	t.Parallel()
+	g := newCohortGenerator(t, 1, nil)
+	g.refreshCohorts(0)
+	for _, step := range []int{1, len(g.catalog.Regions) - 1} {
+		g.changeCatalog(func(c *chain.Catalog) { c.Stores[0].Region = (c.Stores[0].Region + step) % len(c.Regions) })
+		for code := range chain.StoreCode(len(g.stores)) {
+			g.advanceStore(code, []cell.Day{g.last})
+		}
+		query := model.Query{From: g.last.String(), To: g.last.String(), GroupBy: []string{model.DimensionRegion}}
+		g.checkPage(0, []model.Query{query}, nil)
+	}
+}
+
+// The cohorts still have the sums of such a store.
+func TestCohortsLeaveOutAStoreWithoutItsEntry(t *testing.T) {
+	t.Parallel()
+	g := newCohortGenerator(t, 1, func(_ *generator, c *chain.Catalog) { c.Stores[0].IsMissing = true })
+	g.refreshCohorts(0)
+	g.checkPage(0, []model.Query{{From: g.first.String(), To: g.last.String(), AllowPartial: true}}, nil)
+}
+
 // Owners are several times slower, so no usual event may leave the presets to them, even before the next load.
 func TestCohortsServeThroughUsualEvents(t *testing.T) {
 	t.Parallel()
@@ -283,7 +316,7 @@ func TestCohortsServeThroughUsualEvents(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			g := newCohortGenerator(t, seed, nil)
-			g.refreshCohorts(0)
+			assertEqual(t, g.refreshCohorts(0), cohort.FromReplicas)
 			g.requireCohortPages("the load")
 			releaseHours := func() {
 				for code, store := range g.catalog.Stores {
@@ -295,6 +328,13 @@ func TestCohortsServeThroughUsualEvents(t *testing.T) {
 			}
 			releaseHours()
 			g.requireCohortPages("a storm")
+			if len(g.nodes) > 1 {
+				assertEqual(t, g.refreshCohorts(1), cohort.FromPeer)
+				releaseHours()
+				g.dropFrame(0)
+				assertEqual(t, g.refreshCohorts(0), cohort.FromPeer)
+				g.requireCohortPages("a missed frame")
+			}
 			g.now = g.now.Add(time.Hour)
 			g.requireCohortPages("the next hour")
 			g.nodes[0].isLagging.Store(len(g.nodes) > 1)
@@ -318,7 +358,7 @@ func TestCohortsServeThroughUsualEvents(t *testing.T) {
 			for _, edit := range []func(){func() { g.addStoreAndCategory(true) }, g.editStore, g.editStore, g.editStore} {
 				edit()
 				g.advanceStore(chain.StoreCode(g.IntN(len(g.stores))), []cell.Day{g.last - 7, g.last})
-				assertEqual(t, g.refreshCohorts(0), false)
+				assertEqual(t, g.refreshCohorts(0), cohort.NoLoad)
 				g.requireCohortPages("a patch")
 			}
 		})

@@ -63,7 +63,8 @@ func (b Bitmap) Count() (count int) {
 	return count
 }
 
-func (b Bitmap) containsAll(other Bitmap) bool {
+// ContainsAll reports whether b has every store of other.
+func (b Bitmap) ContainsAll(other Bitmap) bool {
 	for index, word := range other {
 		if word&^b.getWord(index) != 0 {
 			return false

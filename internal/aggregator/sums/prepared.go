@@ -243,7 +243,7 @@ func (p *preparation) fitsSchema(s *Snapshot) bool {
 // be followed by new ones.
 func (s *Snapshot) extendsSchema(old *Snapshot, days cell.DayRange) bool {
 	hasSameHours := func(a, b calendarStores) bool {
-		return a.stores.containsAll(b.stores) && slices.Equal(a.ListDaySlots(days), b.ListDaySlots(days))
+		return a.stores.ContainsAll(b.stores) && slices.Equal(a.ListDaySlots(days), b.ListDaySlots(days))
 	}
 	calendars := s.states.calendars[:min(len(s.states.calendars), len(old.states.calendars))]
 	return s.Schema.Columns.keepsNumbers(old.Schema.Columns) &&

@@ -56,7 +56,7 @@ func AddFields(sums []int64, fields []byte, width int, bias, sign int64) {
 
 // Subtract returns the stores of b that other lacks, or nil if there are none.
 func (b Bitmap) Subtract(other Bitmap) Bitmap {
-	if other.containsAll(b) {
+	if other.ContainsAll(b) {
 		return nil
 	}
 	return make(Bitmap, len(b)).setDifference(b, other)

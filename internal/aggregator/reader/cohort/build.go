@@ -6,19 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/sourcegraph/conc/panics"
-	"golang.org/x/sync/errgroup"
-
-	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/reader"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/cores"
 )
 
 // buildLifetime is how long a replica keeps a build for the other readers. They all notice a new day within a second.
@@ -31,7 +25,7 @@ type build struct {
 	// The other fields are immutable once isDone is closed.
 	isDone chan struct{}
 	states []*shardState
-	// encoded has a result of buildSums for each source and cohort.
+	// encoded has a result of packSums for each source and cohort.
 	encoded [][]byte
 	err     error
 	// isUrgent is set once a reader without sums waits for the build.
@@ -41,13 +35,16 @@ type build struct {
 // ServeLoad implements reader.Part.
 func (p *Part) ServeLoad(ctx context.Context, cuts []*reader.OwnedCut, request []byte) ([]byte, error) {
 	d := &decoder{data: request}
-	kind := d.readIndex(patchRequest + 1)
+	kind := d.readIndex(requestCount)
 	d.requireValid(len(cuts) > 0)
 	if kind == probeRequest || d.err != nil {
 		return appendUints(nil, convertToInt(p.options.HasShardSums())), d.finish()
 	}
-	if kind == patchRequest {
+	switch kind {
+	case patchRequest:
 		return p.servePatch(cuts[0], d)
+	case copyRequest:
+		return p.serveCopy(ctx, d)
 	}
 	states := make([]*shardState, len(cuts))
 	for index, owned := range cuts {
@@ -66,16 +63,16 @@ func (p *Part) ServeLoad(ctx context.Context, cuts []*reader.OwnedCut, request [
 // serveSums answers a sumsRequest with the changes from a build to each of states, and then that build's sums. Readers
 // whose cuts differ therefore share one build.
 func (p *Part) serveSums(ctx context.Context, states []*shardState, d *decoder) (reply []byte, _ error) {
-	today, digest, isUrgent := d.readDay(), d.readUint(), d.readUint() == uint64(budget.Interactive)
-	d.requireValid(0 <= today && today < cell.MaxDay)
-	if d.finish() != nil {
-		return nil, d.err
+	c := states[0].catalog
+	s, err := d.readShape(c)
+	isUrgent := d.readUint() == uint64(budget.Interactive)
+	if err := cmp.Or(err, d.finish()); err != nil {
+		return nil, err
 	}
-	c, s := states[0].catalog, newShape(states[0].catalog, today)
-	if s.digest != digest || slices.ContainsFunc(states, func(state *shardState) bool { return state.catalog != c }) {
+	if slices.ContainsFunc(states, func(state *shardState) bool { return state.catalog != c }) {
 		return nil, errOtherShape
 	}
-	key := fmt.Sprint(digest, c.Catalog.Revision)
+	key := fmt.Sprint(s.digest, c.Catalog.Revision)
 	for _, state := range states {
 		key += fmt.Sprint(" ", state.shard)
 	}
@@ -96,7 +93,7 @@ func (p *Part) serveSums(ctx context.Context, states []*shardState, d *decoder) 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	err := b.err
+	err = b.err
 	for index := 0; index < len(states) && err == nil; index++ {
 		var encoded []byte
 		encoded, err = appendSection(nil, b.states[index], states[index], &s.scope)
@@ -109,15 +106,7 @@ func (p *Part) serveSums(ctx context.Context, states []*shardState, d *decoder) 
 		dropBuild()
 		return nil, err
 	}
-	size := 0
-	for _, encoded := range b.encoded {
-		size += len(encoded) + 5
-	}
-	reply = slices.Grow(reply, size)
-	for _, encoded := range b.encoded {
-		reply = appendBytes(reply, encoded)
-	}
-	return reply, nil
+	return appendAllSums(reply, b.encoded), nil
 }
 
 // shardInput holds what a build reads of one shard.
@@ -165,36 +154,18 @@ func (b *build) buildGroup(ctx context.Context, s *shape) error {
 	return runTasks(ctx, tasks, budget.Interactive)
 }
 
-// builder holds the buffers of one worker.
-type builder struct {
-	sums.Packer
-	totals sums.Vector
-}
-
-var builderPool = sync.Pool{New: func() any { return new(builder) }}
-
-// runTasks runs tasks on half of the cores.
-func runTasks(ctx context.Context, tasks []func(*builder) error, class budget.Class) error {
-	workers, ctx := errgroup.WithContext(ctx)
-	var nextIndex atomic.Int64
-	for range max(1, cores.GetCount()/2) {
-		workers.Go(func() (err error) {
-			recovered := panics.Try(func() {
-				class.RunAtPriority(func() {
-					b := builderPool.Get().(*builder)
-					for index := nextIndex.Add(1) - 1; int(index) < len(tasks) && err == nil; index = nextIndex.Add(1) - 1 {
-						err = cmp.Or(ctx.Err(), tasks[index](b))
-					}
-					builderPool.Put(b)
-				})
-			})
-			return cmp.Or(recovered.AsError(), err)
-		})
+func (b *builder) buildSums(s *shape, source *sourceShape, cohort int, inputs []shardInput) ([]byte, error) {
+	r := &sourceReader{shape: s, source: source, cohort: cohort, inputs: inputs}
+	if _, isEmpty := r.findPacked(source.days, segmentGrain, 0); isEmpty {
+		return nil, nil
 	}
-	return workers.Wait()
+	r.reader = sums.NewReader(func() error { return nil })
+	defer r.reader.Close()
+	encoded := b.packSums(r, source, &s.membership.cohorts[cohort])
+	return encoded, r.err
 }
 
-// sourceReader reads one source and cohort from the shards.
+// sourceReader is the sumsInput of the shards.
 type sourceReader struct {
 	shape  *shape
 	source *sourceShape
@@ -217,8 +188,8 @@ func (r *sourceReader) getSource(input *shardInput, days cell.DayRange) (_ sums.
 	return source, len(input.stores[r.cohort]) > 0 && input.MayHaveSums(&source, r.source.IsWeekly)
 }
 
-func (r *sourceReader) hasSums(days cell.DayRange) bool {
-	return slices.ContainsFunc(r.inputs, func(input shardInput) bool {
+func (r *sourceReader) findPacked(days cell.DayRange, _ grain, _ int) (_ sums.Packed, isFound bool) {
+	return sums.Packed{}, !slices.ContainsFunc(r.inputs, func(input shardInput) bool {
 		_, hasSums := r.getSource(&input, days)
 		return hasSums
 	})
@@ -242,51 +213,4 @@ func (r *sourceReader) addSums(output *sums.Vector, days cell.DayRange, columns 
 			}
 		}
 	}
-}
-
-// buildSums returns the packed sums of one source and cohort, or nothing if they are zero. The totals come first,
-// descending. Each is a flag, and unless it repeats the last one, its row.
-func (b *builder) buildSums(s *shape, source *sourceShape, cohort int, inputs []shardInput) (encoded []byte, _ error) {
-	r := &sourceReader{shape: s, source: source, cohort: cohort, inputs: inputs}
-	if !r.hasSums(source.days) {
-		return nil, nil
-	}
-	r.reader = sums.NewReader(func() error { return nil })
-	defer r.reader.Close()
-	members := &s.membership.cohorts[cohort]
-	columns, isZero := source.getPackedColumns(members), true
-	appendPacked := func(packed sums.Packed) {
-		encoded, isZero = appendBytes(encoded, packed.GetBytes()), isZero && packed.GetBytes() == nil
-	}
-	b.totals.Reset(block.AllMeasures, columns.Width)
-	for index := len(source.bounds) - 2; index >= 0; index-- {
-		days := cell.DayRange{First: source.bounds[index], Last: source.bounds[index+1] - 1}
-		hasSums := r.hasSums(days)
-		encoded = appendUints(encoded, convertToInt(hasSums))
-		if hasSums {
-			r.addSums(&b.totals, days, columns, sums.NoAxis)
-			appendPacked(b.PackRow(&b.totals, columns))
-		}
-	}
-	appendLanes := func(days cell.DayRange, axis sums.Axis, laneCount int) {
-		var packed sums.Packed
-		if r.hasSums(days) {
-			packed = b.PackLanes(columns, axis, laneCount, func(output *sums.Vector, part *sums.ColumnList) {
-				r.addSums(output, days, part, axis)
-			})
-		}
-		appendPacked(packed)
-	}
-	for first := source.days.First; first < source.getSeriesEnd() && members.HasSeries; first += sums.PackedLanes {
-		days := cell.DayRange{First: first, Last: min(first+sums.PackedLanes, source.getSeriesEnd()) - 1}
-		appendLanes(days, sums.ByDay, days.CountDays())
-	}
-	for index := 0; index < len(source.hourlyDays) && members.HasSeries; index++ {
-		day := source.hourlyDays[index]
-		appendLanes(cell.DayRange{First: day, Last: day}, sums.BySlot, sums.SlotCount)
-	}
-	if isZero {
-		return nil, r.err
-	}
-	return encoded, r.err
 }

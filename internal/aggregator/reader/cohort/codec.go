@@ -101,6 +101,19 @@ func (d *decoder) readStoreDigest() storeDigest {
 	return storeDigest{d.readIndex(chain.MaxStores + 1), d.readUint()}
 }
 
+// readShape returns the shape that the reader expects, if c gives the same.
+func (d *decoder) readShape(c *catalog) (*shape, error) {
+	today, digest := d.readDay(), d.readUint()
+	d.requireValid(0 <= today && today < cell.MaxDay)
+	if d.err != nil {
+		return nil, d.err
+	}
+	if s := newShape(c, today); s.digest == digest && len(s.sources) > 0 {
+		return s, nil
+	}
+	return nil, errOtherShape
+}
+
 func (d *decoder) readScope() (scope sums.Scope) {
 	scope.WeekStart, scope.FirstRecentDay = d.readDay(), d.readDay()
 	for range d.readCount() {
@@ -143,6 +156,10 @@ func appendStoreDigests(output []byte, digests ...storeDigest) []byte {
 		output = appendUints(output, uint64(d.storeCount), d.hash)
 	}
 	return output
+}
+
+func appendShape(output []byte, s *shape) []byte {
+	return appendUints(appendDays(output, s.today), s.digest)
 }
 
 func appendScope(output []byte, scope *sums.Scope) []byte {

@@ -10,7 +10,8 @@
 //	seal.go, section.go       the sealer's changes between two cuts
 //	view.go, changed_sums.go  following the frames
 //	read.go                   what a View serves, and reading it
-//	load.go, build.go         a new generation: on the reader, and on a replica
+//	load.go, packing.go       loading a new generation
+//	build.go, peer_copy.go    its sums: from a replica's shards, or from another reader's view
 //	patches.go                what a new shard or an edit of its stores changes without a cut
 //	layers.go                 what the chain's time changes for closed stores
 package cohort

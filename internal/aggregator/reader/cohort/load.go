@@ -10,9 +10,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/cut"
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/reader"
-	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -24,6 +22,8 @@ const (
 	sumsRequest
 	layersRequest
 	patchRequest
+	copyRequest
+	requestCount
 )
 
 var errReplicaStarting = errors.New("a replica is still building the sums of its shards")
@@ -97,18 +97,47 @@ func (p *Part) probeGroups(ctx context.Context, owners reader.Owners, c *catalog
 	return err
 }
 
+// LoadSource says where a generation came from.
+type LoadSource string
+
+// The values of LoadSource.
+const (
+	NoLoad       LoadSource = ""
+	FromPeer     LoadSource = "peer"
+	FromReplicas LoadSource = "replicas"
+)
+
 // loadGeneration replaces the current view with one of a new generation. The old one serves until then.
 func (p *Part) loadGeneration(
 	ctx context.Context, owners reader.Owners, c *catalog, today cell.Day, class budget.Class,
-) error {
+) (LoadSource, error) {
 	s := newShape(c, today)
 	if len(s.sources) == 0 {
-		return fmt.Errorf("today=%s has no presets", today)
+		return NoLoad, fmt.Errorf("today=%s has no presets", today)
 	}
-	cuts := p.startRecording()
 	defer p.endLoad(false)
-	request := appendUints(appendUints(appendDays([]byte{sumsRequest}, today), s.digest), int(class))
-	replies, err := loadFromGroups(ctx, owners, c, cuts, request)
+	source, err := FromPeer, p.loadView(ctx, c, s, class, func(cuts []cut.ID) ([]*groupReply, error) {
+		return requestCopy(ctx, owners, c, s, cuts)
+	})
+	if err != nil {
+		source, err = FromReplicas, p.loadView(ctx, c, s, class, func(cuts []cut.ID) ([]*groupReply, error) {
+			return loadFromGroups(ctx, owners, c, cuts, appendUints(appendShape([]byte{sumsRequest}, s), int(class)))
+		})
+	}
+	if err != nil {
+		return NoLoad, err
+	}
+	_ = p.completeView(ctx, owners, incomingSlot) // Maintain repeats it for the serving view.
+	p.endLoad(true)
+	return source, nil
+}
+
+// loadView sets the incoming view. request gets the node's cuts, and may replace each with a later one.
+func (p *Part) loadView(
+	ctx context.Context, c *catalog, s *shape, class budget.Class, request func([]cut.ID) ([]*groupReply, error),
+) error {
+	cuts := p.startRecording()
+	replies, err := request(cuts)
 	if err != nil {
 		return err
 	}
@@ -129,82 +158,9 @@ func (p *Part) loadGeneration(
 		v.setShard(added.shard, cuts[added.shard], added.stamp)
 		v.addSection(added)
 	}
-	p.followRecordedFrames(v)
+	if !p.followRecordedFrames(v) {
+		return errors.New("the frames during the load do not continue from its cuts")
+	}
 	p.views[incomingSlot].Load().applyAllMoves()
-	if p.views[incomingSlot].Load().hasDroppedShards() {
-		return errors.New("a frame without the cohorts' changes arrived during the load")
-	}
-	err = p.completeView(ctx, owners, incomingSlot)
-	p.endLoad(true) // Without its layers, it still serves the past days.
-	return err
-}
-
-// mergeReplies returns the sum of the packed sums in replies, by source and cohort.
-func (s *shape) mergeReplies(ctx context.Context, replies []*groupReply, class budget.Class) ([][]packedSums, error) {
-	packed := make([][]packedSums, len(s.sources))
-	var tasks []func(*builder) error
-	for index := range s.sources {
-		packed[index] = make([]packedSums, len(s.membership.cohorts))
-		for cohort := range packed[index] {
-			var terms [][]byte
-			for _, reply := range replies {
-				if data := reply.readBytes(); len(data) > 0 {
-					terms = append(terms, data)
-				}
-			}
-			if len(terms) > 0 {
-				tasks = append(tasks, func(b *builder) (err error) {
-					packed[index][cohort], err = b.mergeSums(&s.sources[index], &s.membership.cohorts[cohort], terms)
-					return err
-				})
-			}
-		}
-	}
-	for _, reply := range replies {
-		if err := reply.finish(); err != nil {
-			return nil, err
-		}
-	}
-	return packed, runTasks(ctx, tasks, class)
-}
-
-// mergeSums returns the sum of terms, which are results of buildSums.
-func (b *builder) mergeSums(source *sourceShape, cohort *layout.Cohort, terms [][]byte) (merged packedSums, _ error) {
-	decoders, columns := make([]decoder, len(terms)), source.getPackedColumns(cohort)
-	for index, data := range terms {
-		decoders[index].data = data
-	}
-	parsed := make([]sums.Packed, len(terms))
-	// mergeNext reads the next sums of each term. A term whose totals repeat the last ones keeps those.
-	mergeNext := func(isTotal bool, last sums.Packed) sums.Packed {
-		isRepeated := isTotal
-		for index := range decoders {
-			if d := &decoders[index]; !isTotal || d.readBool() {
-				var err error
-				parsed[index], err = sums.ParsePacked(d.readBytes(), columns, isTotal)
-				d.requireValid(err == nil)
-				isRepeated = false
-			}
-		}
-		if isRepeated {
-			return last
-		}
-		return b.PackSum(slices.Clone(parsed))
-	}
-	merged.totals = make([]sums.Packed, len(source.bounds))
-	for index := len(source.bounds) - 2; index >= 0; index-- {
-		merged.totals[index] = mergeNext(true, merged.totals[index+1])
-	}
-	for index := 0; index < source.countSeries() && cohort.HasSeries; index++ {
-		merged.series = append(merged.series, mergeNext(false, sums.Packed{}))
-	}
-	for index := 0; index < len(source.hourlyDays) && cohort.HasSeries; index++ {
-		merged.hours = append(merged.hours, mergeNext(false, sums.Packed{}))
-	}
-	for index := range decoders {
-		if err := decoders[index].finish(); err != nil {
-			return packedSums{}, err
-		}
-	}
-	return merged, nil
+	return nil
 }

@@ -183,32 +183,41 @@ func (m *membership) divideSelection(
 	return sets
 }
 
-// coverClasses returns disjoint cohorts whose union has counts stores of each class, or nil.
-func (m *membership) coverClasses(counts []int) []int {
-	remainingCount := 0
+// coverClasses returns disjoint cohorts whose union has counts stores of each class, or nil. It prefers those with
+// series, and then the fewest.
+func (m *membership) coverClasses(counts []int) (best []int) {
+	var classes sums.Bitmap
 	for class, count := range counts {
 		if count != 0 && count != m.classSizes[class] {
 			return nil
-		}
-		remainingCount += min(count, 1)
-	}
-	cohorts := []int{}
-	for _, minCount := range [...]int{remainingCount, 1} { // A single cohort comes first.
-		for cohort, classes := range m.cohortClasses {
-			isContained := classes.Count() >= max(minCount, 1)
-			for class := range classes.IterateStores {
-				isContained = isContained && counts[class] > 0
-			}
-			if !isContained {
-				continue
-			}
-			cohorts, remainingCount = append(cohorts, cohort), remainingCount-classes.Count()
-			for class := range classes.IterateStores {
-				counts[class] = 0
-			}
+		} else if count != 0 {
+			classes.Add(class)
 		}
 	}
-	if remainingCount > 0 {
+	getCost := func(cohorts []int) int {
+		lacksSeries := slices.ContainsFunc(cohorts, func(cohort int) bool { return !m.cohorts[cohort].HasSeries })
+		return len(cohorts) + convertToInt(lacksSeries)*len(m.cohorts)
+	}
+	for first := range m.cohorts {
+		if cohorts := m.coverFrom(first, classes); cohorts != nil && (best == nil || getCost(cohorts) < getCost(best)) {
+			best = cohorts
+		}
+	}
+	return best
+}
+
+// coverFrom takes each cohort from first on that has only remaining classes. It returns nil if any remain.
+func (m *membership) coverFrom(first int, classes sums.Bitmap) []int {
+	cohorts, remaining := []int{}, slices.Clone(classes)
+	for cohort := first; cohort < len(m.cohorts); cohort++ {
+		if remaining.ContainsAll(m.cohortClasses[cohort]) {
+			cohorts = append(cohorts, cohort)
+			for word, members := range m.cohortClasses[cohort] {
+				remaining[word] &^= members
+			}
+		}
+	}
+	if remaining.Count() > 0 {
 		return nil
 	}
 	return cohorts

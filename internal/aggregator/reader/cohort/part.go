@@ -26,6 +26,8 @@ const (
 	// After a load that failed, or whose sums did not last for maxLoadDelay, the time until the next doubles up to that.
 	// An import can invalidate one load after another.
 	maxLoadDelay = time.Minute
+	// A load that can wait starts after stormGap without a frame, or after maxLoadDelay.
+	stormGap = 2 * time.Second
 	// unreachableTimeout is how long a node without sums counts as starting while some replica group cannot be reached.
 	unreachableTimeout = 5 * time.Second
 	// maxChangedBytes is the size of a generation's changes from which a new one is loaded.
@@ -57,6 +59,8 @@ type Part struct {
 	isLoading    atomic.Bool
 	isIncomplete chan struct{} // See generation.
 	catalogs     recentCatalogs
+	// frameTime is when the last frame arrived, in Unix nanoseconds.
+	frameTime atomic.Int64
 	// builds holds a *build by its shape and shards.
 	builds sync.Map
 	// recentTime is nil unless Maintain is running. Reading the chain's time for each frame would cost 0.2 ms.
@@ -105,6 +109,7 @@ func (p *Part) StageChanges(shard chain.ShardCode, encoded []byte) (staged any, 
 func (p *Part) ApplyChanges(shard chain.ShardCode, base, next cut.ID, staged any) {
 	f := frame{shard: shard, base: base, next: next}
 	f.section, _ = staged.(*section)
+	p.frameTime.Store(time.Now().UnixNano())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.cuts = append(p.cuts, make([]cut.ID, max(0, int(shard)+1-len(p.cuts)))...)
@@ -143,25 +148,36 @@ func (p *Part) listCuts() []cut.ID {
 func (p *Part) startRecording() []cut.ID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isRecording = true
+	p.isRecording, p.recorded = true, nil
 	return slices.Clone(p.cuts)
 }
 
-// followRecordedFrames makes the successor of v the incoming view. It holds the mutex only for the last few frames.
-func (p *Part) followRecordedFrames(v *View) {
-	for isLast := false; !isLast; {
+// followRecordedFrames makes the successor of v the incoming view, unless that lacks one of the node's cuts. It skips a
+// shard's frames before the cut of v, and holds the mutex only once no frame is left.
+func (p *Part) followRecordedFrames(v *View) (isCurrent bool) {
+	for {
 		p.mutex.Lock()
 		frames := p.recorded
-		p.recorded, isLast = nil, len(frames) == 0
-		if isLast {
-			p.isRecording = false
-			p.views[incomingSlot].Store(v)
+		if len(frames) == 0 {
+			break
 		}
+		p.recorded = nil
 		p.mutex.Unlock()
 		for _, f := range frames {
-			v = v.copyAfterFrame(f)
+			if v.getStamp(f.shard) != nil && v.cuts[f.shard] == f.base {
+				v = v.copyAfterFrame(f)
+			}
 		}
 	}
+	defer p.mutex.Unlock()
+	for shard, s := range v.stamps {
+		if s != nil && v.cuts[shard] != p.cuts[shard] {
+			return false
+		}
+	}
+	p.isRecording = false
+	p.views[incomingSlot].Store(v)
+	return true
 }
 
 // endLoad makes the incoming view the serving one, or drops it.
@@ -184,17 +200,16 @@ func (p *Part) editView(slot int, edit func(*View)) {
 	p.views[slot].Store(&next)
 }
 
-// Refresh does at once all that Maintain would do soon, and must not run beside it. It reports whether that took
-// a new generation.
-func (p *Part) Refresh(ctx context.Context, owners reader.Owners) (hasLoaded bool, err error) {
+// Refresh does at once all that Maintain would do soon, and must not run beside it.
+func (p *Part) Refresh(ctx context.Context, owners reader.Owners) (LoadSource, error) {
 	c, l := p.getCatalog(), loader{Part: p}
 	_, today := p.getTime()
-	err = p.completeView(ctx, owners, servingSlot)
+	err := p.completeView(ctx, owners, servingSlot)
 	if _, isCurrent := l.checkView(p.views[servingSlot].Load(), c, today); !isCurrent || err != nil {
-		return true, p.loadGeneration(ctx, owners, c, today, budget.Interactive)
+		return p.loadGeneration(ctx, owners, c, today, budget.Interactive)
 	}
 	p.views[servingSlot].Load().applyAllMoves()
-	return false, nil
+	return NoLoad, nil
 }
 
 // completeView loads the patches and the layers that the view in slot lacks.
@@ -253,6 +268,8 @@ type loader struct {
 	// endTime is when the last load ended, and delay the least time from then until the next.
 	endTime time.Time
 	delay   time.Duration
+	// currentTime is when the view last needed no load.
+	currentTime time.Time
 	// unreachableTime is when the probes began to fail, or zero.
 	unreachableTime time.Time
 	// currentMembers has been found to include the cohorts of currentCatalog.
@@ -290,7 +307,11 @@ func (l *loader) loadIfDue(ctx context.Context) {
 	c := l.getCatalog()
 	_, today := l.getTime()
 	isUsable, isCurrent := l.checkView(l.views[servingSlot].Load(), c, today)
-	if isCurrent || time.Since(l.endTime) < l.delay {
+	if isCurrent {
+		l.currentTime = time.Now()
+	}
+	isInStorm := time.Since(time.Unix(0, l.frameTime.Load())) < stormGap && time.Since(l.currentTime) < maxLoadDelay
+	if isCurrent || time.Since(l.endTime) < l.delay || isUsable && isInStorm {
 		return
 	}
 	if err := l.probeGroups(ctx, l.owners, c); err != nil {
@@ -311,13 +332,13 @@ func (l *loader) loadIfDue(ctx context.Context) {
 	}
 	l.isLoading.Store(!isUsable && (l.delay == 0 || l.isLoading.Load()))
 	start := time.Now()
-	err := l.loadGeneration(ctx, l.owners, c, today, class)
+	source, err := l.loadGeneration(ctx, l.owners, c, today, class)
 	l.endTime, l.unreachableTime, l.delay = time.Now(), time.Time{}, min(max(2*l.delay, maintenanceInterval), maxLoadDelay)
 	if l.delay > unreachableTimeout {
 		l.isLoading.Store(false)
 	}
 	if err == nil {
-		l.options.Logger.Info("loaded the cohorts' sums", "today", today, "duration", time.Since(start))
+		l.options.Logger.Info("loaded the cohorts' sums", "today", today, "source", source, "duration", time.Since(start))
 	} else if ctx.Err() == nil {
 		l.options.Logger.Warn("cannot load the cohorts' sums; the replicas answer until a retry", "error", err)
 	}

@@ -269,9 +269,9 @@ func (r *cohortRead) addPacked(reader *sums.Reader, packed *packedSums, rows row
 		}
 		return
 	}
-	tables, axis := packed.series, sums.ByDay
+	tables, axis := packed.getTables(rows.grain), sums.ByDay
 	if rows.grain == hourGrain {
-		tables, axis = packed.hours, sums.BySlot
+		axis = sums.BySlot
 	}
 	for table := rows.first / sums.PackedLanes; table < min(countTables(rows.end), len(tables)); table++ {
 		selected, first, stride := r.locateTable(rows, table)

@@ -63,8 +63,8 @@ type shape struct {
 	sources    []sourceShape
 	// sourceIndexes holds 1 + an index into sources, or 0, by element of scope.Offsets and by encodeSourceKind.
 	sourceIndexes [][sourceKindCount]int16
-	// digest is equal for shapes whose packed sums can be added.
-	digest uint64
+	// digest is equal for shapes whose packed sums can be added. sourceDigest leaves out the cohorts.
+	digest, sourceDigest uint64
 }
 
 // sourceShape says which rows one source has in each cohort.
@@ -115,7 +115,8 @@ func newShape(c *catalog, today cell.Day) *shape {
 			s.sourceIndexes[offsetIndex][encodeSourceKind(id)] = int16(len(s.sources))
 		}
 	}
-	s.digest = xxh3.Hash(fmt.Append(nil, s.scope, presets, c.Columns.Fingerprint, s.membership.cohorts))
+	s.sourceDigest = xxh3.Hash(fmt.Append(nil, s.scope, presets, c.Columns.Fingerprint))
+	s.digest = xxh3.HashSeed(fmt.Append(nil, s.membership.cohorts), s.sourceDigest)
 	return s
 }
 

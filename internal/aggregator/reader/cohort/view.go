@@ -30,6 +30,14 @@ type packedSums struct {
 	totals, series, hours []sums.Packed
 }
 
+// getTables returns the series or the hours.
+func (p *packedSums) getTables(g grain) []sums.Packed {
+	if g == hourGrain {
+		return p.hours
+	}
+	return p.series
+}
+
 // View is the sums of a generation at one cut of each shard. It is immutable, and safe for concurrent use.
 type View struct {
 	*generation

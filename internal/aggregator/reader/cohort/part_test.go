@@ -1,0 +1,161 @@
+package cohort
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/cut"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
+)
+
+// newTestCatalog returns a chain of one shard, whose stores alternate between two regions.
+func newTestCatalog(t testing.TB, storeCount int) *catalog {
+	file := &chainfile.File{
+		Regions: []chain.Named{{ID: "east"}, {ID: "west"}}, Departments: []chain.Named{{ID: "food"}},
+		Categories:  []chainfile.FileCategory{{ID: "milk", Department: "food"}},
+		Aggregators: []chainfile.FileAggregator{{ID: "node", SyncAddress: "node.invalid:1", HTTPAddress: "node.invalid:2"}},
+	}
+	for index := range storeCount {
+		file.Stores = append(file.Stores, chainfile.FileStore{
+			ID: fmt.Sprint("S", index), Region: file.Regions[index%2].ID, TimeZone: "UTC",
+		})
+	}
+	compiled, err := chainfile.Compile(file, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	compiled.Placement.Shards = compiled.Placement.Shards[:1]
+	for index := range compiled.Stores {
+		compiled.Stores[index].Shard = 0
+	}
+	return getCatalog(layout.New(compiled))
+}
+
+func testCut(sequence uint64) cut.ID { return cut.ID{Incarnation: 1, Sequence: sequence} }
+
+// testOwners stands for the replicas of a chain without cells. Tests set its fields while the Part is idle.
+type testOwners struct {
+	*Part
+	catalog *catalog
+	today   cell.Day
+	// isDown fails every load, and isStarting every probe.
+	isDown, isStarting bool
+	// onBuild, unless it is nil, runs during each build.
+	onBuild    func()
+	buildCount int
+	sequence   uint64
+}
+
+func startTestPart(t *testing.T, configure func(*testOwners)) *testOwners {
+	o := &testOwners{catalog: newTestCatalog(t, 4), today: testDay}
+	o.Part = New(Options{
+		GetLayout: o.GetLayout, GetTime: func() (int64, cell.Day) { return o.today.Time().Unix(), o.today },
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	configure(o)
+	o.applyFrame(false)
+	go o.Maintain(t.Context(), o)
+	synctest.Wait()
+	return o
+}
+
+func (o *testOwners) GetLayout() *layout.Layout { return o.catalog.Layout }
+
+func (o *testOwners) ListCuts() []cut.ID { return o.listCuts() }
+
+func (o *testOwners) encodeEmptySection() []byte {
+	columns := columnDigest{productCount: len(o.catalog.Columns.Products)}
+	columns.hashes = o.catalog.getColumnHashes(columns.productCount)
+	s := section{
+		stamp: stamp{stores: o.catalog.getStoreDigest(0)}, baseStores: o.catalog.getStoreDigest(0),
+		scope: *o.catalog.getFrameScope(o.today, 0), columns: [...]columnDigest{columns, columns},
+	}
+	return appendRows(s.appendHeader(nil), nil, 0, 1)
+}
+
+func (o *testOwners) applyFrame(hasSection bool) {
+	var staged any
+	if hasSection {
+		staged, _, _ = o.StageChanges(0, o.encodeEmptySection())
+	}
+	o.sequence++
+	o.ApplyChanges(0, testCut(o.sequence-1), testCut(o.sequence), staged)
+}
+
+func (o *testOwners) Load(_ context.Context, _ []chain.ShardCode, _ []cut.ID, request []byte) ([]byte, error) {
+	switch {
+	case o.isDown || request[0] > sumsRequest:
+		return nil, errors.New("no replica has served the load")
+	case request[0] == probeRequest:
+		return appendUints(nil, convertToInt(!o.isStarting)), nil
+	}
+	o.buildCount++
+	if o.onBuild != nil {
+		o.onBuild()
+	}
+	s := newShape(o.catalog, o.today)
+	packed := make([][]byte, len(s.sources)*len(s.membership.cohorts))
+	return appendAllSums(appendBytes(nil, o.encodeEmptySection()), packed), nil
+}
+
+// requireState waits for duration, and then checks the Part. isServing means that its view has the last cut.
+func (o *testOwners) requireState(t *testing.T, duration time.Duration, isLoaded, isServing bool, buildCount int) {
+	t.Helper()
+	time.Sleep(duration)
+	synctest.Wait()
+	v, _ := o.Pin().(*View)
+	actual := fmt.Sprint(o.IsLoaded(), v != nil && v.GetCuts()[0] == testCut(o.sequence), o.buildCount)
+	if expected := fmt.Sprint(isLoaded, isServing, buildCount); actual != expected {
+		t.Fatalf("isLoaded, isServing and buildCount are %s, expected %s", actual, expected)
+	}
+}
+
+func TestNodeWaitsForAStartingReplicaButNotForAnUnreachableOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := startTestPart(t, func(o *testOwners) { o.isStarting = true })
+		o.requireState(t, time.Minute, false, false, 0)
+		o.isDown = true
+		o.requireState(t, unreachableTimeout+time.Second, true, false, 0)
+		o.isDown, o.isStarting = false, false
+		o.requireState(t, time.Second, true, true, 1)
+	})
+}
+
+func TestLoadFollowsTheFramesDuringIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := startTestPart(t, func(o *testOwners) { o.onBuild = func() { o.applyFrame(true); o.applyFrame(true) } })
+		o.requireState(t, time.Hour, true, true, 1)
+		o.applyFrame(false)
+		o.requireState(t, 0, true, false, 1)
+		o.requireState(t, time.Second, true, true, 2)
+	})
+}
+
+// An import can make every load useless. The node must then neither build without pause, nor stay unready.
+func TestUselessLoadsBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := startTestPart(t, func(o *testOwners) { o.onBuild = func() { o.applyFrame(false) } })
+		o.requireState(t, 10*time.Minute, true, false, 17)
+	})
+}
+
+func TestNewDayLoadsAfterTheStorm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := startTestPart(t, func(*testOwners) {})
+		o.requireState(t, time.Hour, true, true, 1)
+		o.today++
+		for range 10 {
+			o.applyFrame(true)
+			o.requireState(t, time.Second, true, true, 1)
+		}
+		o.requireState(t, stormGap, true, true, 2)
+	})
+}
