@@ -301,6 +301,26 @@ func TestCohortsStayExactWhenAStoreReturnsToItsRegion(t *testing.T) {
 	}
 }
 
+func TestCohortsPatchAnEditBetweenTwoFrames(t *testing.T) {
+	t.Parallel()
+	g := newCohortGenerator(t, 1, nil)
+	g.refreshCohorts(0)
+	g.changeCatalog(func(c *chain.Catalog) {
+		for code := range c.Stores[:9] {
+			c.Stores[code].Closures = []cell.DayRange{{First: g.last - 9, Last: g.last - 8}}
+		}
+	})
+	for _, node := range g.nodes {
+		node.AdvanceSums()
+	}
+	g.publishChanges(false)
+	assertEqual(t, g.refreshCohorts(0), cohort.NoLoad)
+	query := model.Query{From: (g.last - 6).String(), To: g.last.String(), CompareDays: 7}
+	byStore := query
+	byStore.GroupBy = []string{model.DimensionStore}
+	assertEqual(t, g.checkPage(0, []model.Query{byStore, query}, nil), 1)
+}
+
 // The cohorts still have the sums of such a store.
 func TestCohortsLeaveOutAStoreWithoutItsEntry(t *testing.T) {
 	t.Parallel()
