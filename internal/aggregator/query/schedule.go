@@ -11,6 +11,7 @@ import (
 	"github.com/sourcegraph/conc"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 )
 
@@ -78,7 +79,13 @@ func (x *execution) scanShards(ctx context.Context, owned []ownedShard) (*shardR
 	}
 	permit.Release()
 	result.queueTime, permit = permit.QueueTime, budget.Permit{}
-	return result, x.runQueue(ctx, long, result.sums, nil)
+	err = x.runQueue(ctx, long, result.sums, nil)
+	for index, sums := range result.sums {
+		if x.jobs[index].omitsTotal && sums.table != nil {
+			sums.table.CancelTotal()
+		}
+	}
+	return result, err
 }
 
 // queueTasks plans the reads of each job, and sets its element of jobInputs.
@@ -105,7 +112,12 @@ func (x *execution) queueTasks(
 			plans[jobIndex] = nil
 		}
 	}
+	openDoubts := func() (layout.Doubts, func()) {
+		view := x.newOwnerView(owned)
+		return view, view.Release
+	}
 	for _, group := range scan.GroupPlans(plans) {
+		group.OmitsTotal, group.OpenDoubts = x.jobs[group.Indexes[0]].omitsTotal, openDoubts
 		maxTaskCost := max(1, x.longScanCost/longScanTaskCount)
 		if tasks, cost := group.ListTasks(jobInputs[group.Indexes[0]], maxTaskCost); cost >= x.longScanCost {
 			long.addTasks(group, tasks, maxTaskCost/2)
