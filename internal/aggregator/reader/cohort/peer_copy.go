@@ -30,14 +30,16 @@ func (c *catalog) listShards() []chain.ShardCode {
 }
 
 // requestCopy asks the replicas of one shard, and replaces cuts with those of the reply.
-func requestCopy(ctx context.Context, owners reader.Owners, c *catalog, s *shape, cuts []cut.ID) ([]*groupReply, error) {
+func requestCopy(
+	ctx context.Context, owners reader.Owners, c *catalog, s *shape, cuts []cut.ID,
+) ([]*groupReply, error) {
 	reply := &groupReply{shards: c.listShards()}
 	if len(reply.shards) == 0 || int(slices.Max(reply.shards)) >= len(cuts) {
 		return nil, errors.New("this node lacks the cut of a shard")
 	}
-	shard := reply.shards[0]
+	shard, request := reply.shards[0], appendShape([]byte{copyRequest}, s)
 	var err error
-	reply.data, err = owners.Load(ctx, []chain.ShardCode{shard}, []cut.ID{cuts[shard]}, appendShape([]byte{copyRequest}, s))
+	reply.data, err = owners.Load(ctx, []chain.ShardCode{shard}, []cut.ID{cuts[shard]}, request)
 	for _, shard := range reply.shards {
 		cuts[shard] = cut.ID{Incarnation: reply.readUint(), Sequence: reply.readUint()}
 	}
