@@ -15,8 +15,9 @@ import (
 // the older cells of the slots that have entered or left it, plus the logged changes of the cells in its newer slots.
 // A store whose changes are not logged, or that only one snapshot includes, is subtracted and added as a whole.
 
-// maxChangeEntries bounds the columns in the rows of one result, and so its time to about half a second.
-const maxChangeEntries = 4 << 20
+// maxReadEntries bounds the columns of the rows that one result reads, and so its time to about a second. The write
+// path bounds the logged ones.
+const maxReadEntries = 4 << 20
 
 var (
 	errOtherSchema    = errors.New("the schemas of the snapshots give the same cells other sums")
@@ -90,7 +91,6 @@ type changeFinder struct {
 	days        cell.DayRange
 	// changedWeeks has the kept stores with a changed pair, by the first day of its week.
 	changedWeeks map[cell.Day]Bitmap
-	entryCount   int
 	// err is the first failure.
 	err    error
 	reader *Reader
@@ -233,13 +233,6 @@ func (f *changeFinder) noteStore(store int, laterDay cell.Day) {
 		f.offsetIndex > 0 && laterDay >= f.scope.FirstRecentDay && closed != nil && *closed < laterDay
 }
 
-func (f *changeFinder) appendChange(change Change) {
-	f.Rows, f.entryCount = append(f.Rows, change), f.entryCount+len(change.Row)
-	if f.entryCount > maxChangeEntries {
-		f.err = errTooManyChanges
-	}
-}
-
 func (f *changeFinder) appendCellChange(c *cellChange) {
 	for _, shift := range slices.Compact([]cell.Day{0, f.newer.comparison.Offset}) {
 		day := c.day + shift
@@ -250,7 +243,7 @@ func (f *changeFinder) appendCellChange(c *cellChange) {
 		pair := f.newer.comparison.getPair(day, c.store)
 		for _, id := range f.sources {
 			if id.getShift() == shift && !id.IsWeekly && pair.selectSlots(id.Kind).Has(c.slot) {
-				f.appendChange(Change{id, f.classes[c.store], day, c.slot, false, 1, c.RowChange})
+				f.Rows = append(f.Rows, Change{id, f.classes[c.store], day, c.slot, false, 1, c.RowChange})
 			}
 		}
 	}
@@ -408,6 +401,9 @@ func (f *changeFinder) appendLane(change Change, slot, width int) {
 	}
 	if len(f.entries) > start {
 		change.Slot, change.Row = slot, f.entries[start:]
-		f.appendChange(change)
+		f.Rows = append(f.Rows, change)
+	}
+	if len(f.entries) > maxReadEntries {
+		f.err = errTooManyChanges
 	}
 }

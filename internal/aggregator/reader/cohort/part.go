@@ -205,7 +205,7 @@ func (p *Part) Refresh(ctx context.Context, owners reader.Owners) (LoadSource, e
 	c, l := p.getCatalog(), loader{Part: p}
 	_, today := p.getTime()
 	err := p.completeView(ctx, owners, servingSlot)
-	if _, isCurrent := l.checkView(p.views[servingSlot].Load(), c, today); !isCurrent || err != nil {
+	if reason, _ := l.checkView(p.views[servingSlot].Load(), c, today); reason != "" || err != nil {
 		return p.loadGeneration(ctx, owners, c, today, budget.Interactive)
 	}
 	p.views[servingSlot].Load().applyAllMoves()
@@ -287,31 +287,38 @@ func (v *View) hasDroppedShards() bool {
 	return false
 }
 
-// checkView reports whether v, which may be nil, serves most pages, and whether it is also all that a new one would be.
-func (l *loader) checkView(v *View, c *catalog, today cell.Day) (isUsable, isCurrent bool) {
-	if v == nil {
-		return false, false
+// checkView returns why v, which may be nil, should be replaced, or "". It also reports whether v serves most pages.
+func (l *loader) checkView(v *View, c *catalog, today cell.Day) (reason string, isUsable bool) {
+	switch {
+	case v == nil:
+		return "start", false
+	case v.hasDroppedShards():
+		return "missed changes", false
+	case !v.columnSet.getFit(c).hasProducts || v.dividedCohorts.Contains(0):
+		return "unknown products or stores", false
+	case today != v.today:
+		return "new day", today == v.today+1
+	case !v.columnSet.getFit(c).hasDepartments:
+		return "moved category", true
+	case v.changedBytes.Load() > maxChangedBytes:
+		return "size of the changes", true
+	case l.currentMembers == v.members && l.currentCatalog == c && len(v.dividedCohorts) == 0:
+	case len(v.dividedCohorts) > 0 || !v.members.addStores(c).includes(c.getMembership()):
+		return "changed cohorts", true
 	}
-	fit := v.columnSet.getFit(c)
-	if v.hasDroppedShards() || !fit.hasProducts || v.dividedCohorts.Contains(0) || today < v.today || today > v.today+1 {
-		return false, false
-	}
-	if (l.currentMembers != v.members || l.currentCatalog != c) && v.members.addStores(c).includes(c.getMembership()) {
-		l.currentMembers, l.currentCatalog = v.members, c
-	}
-	return true, l.currentMembers == v.members && l.currentCatalog == c && today == v.today && fit.hasDepartments &&
-		len(v.dividedCohorts) == 0 && v.changedBytes.Load() < maxChangedBytes
+	l.currentMembers, l.currentCatalog = v.members, c
+	return "", true
 }
 
 func (l *loader) loadIfDue(ctx context.Context) {
 	c := l.getCatalog()
 	_, today := l.getTime()
-	isUsable, isCurrent := l.checkView(l.views[servingSlot].Load(), c, today)
-	if isCurrent {
+	reason, isUsable := l.checkView(l.views[servingSlot].Load(), c, today)
+	if reason == "" {
 		l.currentTime = time.Now()
 	}
 	isInStorm := time.Since(time.Unix(0, l.frameTime.Load())) < stormGap && time.Since(l.currentTime) < maxLoadDelay
-	if isCurrent || time.Since(l.endTime) < l.delay || isUsable && isInStorm {
+	if reason == "" || time.Since(l.endTime) < l.delay || isUsable && isInStorm {
 		return
 	}
 	if err := l.probeGroups(ctx, l.owners, c); err != nil {
@@ -332,13 +339,15 @@ func (l *loader) loadIfDue(ctx context.Context) {
 	}
 	l.isLoading.Store(!isUsable && (l.delay == 0 || l.isLoading.Load()))
 	start := time.Now()
+	_, today = l.options.GetTime() // At a start, the last frames may have come after the recent time.
 	source, err := l.loadGeneration(ctx, l.owners, c, today, class)
 	l.endTime, l.unreachableTime, l.delay = time.Now(), time.Time{}, min(max(2*l.delay, maintenanceInterval), maxLoadDelay)
 	if l.delay > unreachableTimeout {
 		l.isLoading.Store(false)
 	}
 	if err == nil {
-		l.options.Logger.Info("loaded the cohorts' sums", "today", today, "source", source, "duration", time.Since(start))
+		l.options.Logger.Info("loaded the cohorts' sums",
+			"reason", reason, "today", today, "source", source, "duration", time.Since(start))
 	} else if ctx.Err() == nil {
 		l.options.Logger.Warn("cannot load the cohorts' sums; the replicas answer until a retry", "error", err)
 	}
