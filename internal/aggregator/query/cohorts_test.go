@@ -196,6 +196,7 @@ func TestCohortsEqualTheOwners(t *testing.T) {
 			g := newCohortGenerator(t, seed, adjustForDoubts)
 			// Storage keeps its retention, since it accepts no change of an expired day.
 			g.changeCatalog(func(c *chain.Catalog) { c.HourlyRetentionDays = pick(g, 400, 7, 8, 30) })
+			g.cuts.keepsUnavailableStates = seed%4 < 2
 			queryCount, ownerCount := 0, 0
 			for round := range 8 {
 				nodeIndex := pick(g, 0, min(1, len(g.nodes)-1), len(g.nodes)-1)
