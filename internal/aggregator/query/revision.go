@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
+	"github.com/storesum/storesum/internal/aggregator/query/storeset"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/memo"
@@ -35,7 +35,7 @@ type revisionState struct {
 	// heldShards lists the shards of which this node has cells, ascending.
 	heldShards []chain.ShardCode
 	// closedStores has the stores with a closed date.
-	closedStores model.StoreSet
+	closedStores storeset.Sparse
 	// settleTime is zero for the revision that the node started with.
 	settleTime time.Time
 	// hasIncomingCells is set once the shards that are moving to this node have been copied.
@@ -61,7 +61,7 @@ func newRevisionState(catalog *chain.Catalog, previous *revisionState, nodeID st
 	}
 	for code := range catalog.Stores {
 		if catalog.Stores[code].Closed != nil {
-			l.closedStores.Add(chain.StoreCode(code))
+			l.closedStores = l.closedStores.Append(chain.StoreCode(code))
 		}
 	}
 	if previous != nil {

@@ -77,7 +77,7 @@ var noStores = &layout.Selection{}
 
 // addTimesOfSums adds what the sums and the left-out stores of the scope of p take from the time.
 func (r *batchRun) addTimesOfSums(input *tagInput, p *scan.Plan, now coverage.ChainTime) {
-	if p.Spec.ChainTime != 0 && r.revision.closedStores.Intersect(p.Selection.StoreSet).Count() > 0 {
+	if p.Spec.ChainTime != 0 && r.revision.closedStores.Overlaps(p.Selection.Mask) {
 		input.addWord(uint64(p.Spec.ChainTime))
 	}
 	for index := 0; index < len(p.Selection.Calendars) && len(p.Ranges) > 1; index++ {

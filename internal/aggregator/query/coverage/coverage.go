@@ -37,7 +37,7 @@ type Answer struct {
 }
 
 // ComputeCoverage sets the status and the scalar coverage of each result, and returns the union of their store lists.
-// Those stay valid after Release.
+// Those stay valid after Release, and take over the memory of the sets in answers, which are equal for equal scopes.
 func (v *View) ComputeCoverage(answers []Answer, now ChainTime) StoreLists {
 	v.behindCohorts = v.behindCohorts[:0]
 	lists, gaps := StoreLists{Unavailable: v.unavailable}, gapCollector{View: v, first: cell.MaxDay}
@@ -58,10 +58,11 @@ func (v *View) ComputeCoverage(answers []Answer, now ChainTime) StoreLists {
 			builder := coverageBuilder{View: v, scope: &a.Scope, now: now, lists: &lists, gaps: &gaps}
 			result.Status, result.Coverage = builder.coverScope()
 			result.From, result.To, hasInexactDay[index] = a.Scope.First.String(), a.Scope.Last.String(), builder.hasInexactDay
-		}
-		lists.PostedLate.AddAll(a.Postings.Stores)
-		for comparison, stores := range a.LeftOut {
-			lists.LeftOut[comparison].AddAll(stores)
+			moveStores(&lists.PostedLate, a.Postings.Stores)
+			for comparison, stores := range a.LeftOut {
+				moveStores(&lists.LeftOut[comparison].Uncompared, stores.Uncompared)
+				moveStores(&lists.LeftOut[comparison].NotLikeForLike, stores.NotLikeForLike)
+			}
 		}
 		result.IsExact = result.Status == model.StatusComplete && !hasInexactDay[index] &&
 			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated
@@ -69,6 +70,15 @@ func (v *View) ComputeCoverage(answers []Answer, now ChainTime) StoreLists {
 	lists.UnverifiedDays = v.listUnverifiedDays(answers, lists.Unverified)
 	lists.BehindSince, lists.Gaps = v.listBehindSince(lists.Behind), gaps.listGroups()
 	return lists
+}
+
+// moveStores adds stores to target, which may then share its memory.
+func moveStores(target *model.StoreSet, stores model.StoreSet) {
+	if len(*target) == 0 {
+		*target = stores
+	} else {
+		target.AddAll(stores)
+	}
 }
 
 // listBehindSince returns model.Coverage.BehindSince. It reads cohorts, since a store's status costs two cache misses.

@@ -162,13 +162,20 @@ func (c *ChainStatus) FindPostings(scope *layout.Scope, unavailable model.StoreS
 	}
 	for _, days := range scope.Ranges {
 		marked := c.getMarkedStores(days)
-		stores := removeStores(marked.all.Intersect(selected), unavailable)
-		if p.Stores == nil {
-			p.Stores = stores
-		} else {
-			p.Stores.AddAll(stores)
+		if p.Stores == nil && len(marked.all) > 0 {
+			p.Stores = make(model.StoreSet, len(selected))
 		}
-		p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || len(removeStores(marked.crossing.Intersect(selected), unavailable)) > 0
+		for index := range min(len(selected), len(marked.all)) {
+			available := selected[index]
+			if index < len(unavailable) {
+				available &^= unavailable[index]
+			}
+			p.Stores[index] |= marked.all[index] & available
+			p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || index < len(marked.crossing) && marked.crossing[index]&available != 0
+		}
+	}
+	for len(p.Stores) > 0 && p.Stores[len(p.Stores)-1] == 0 {
+		p.Stores = p.Stores[:len(p.Stores)-1]
 	}
 	return p
 }
@@ -185,17 +192,6 @@ func (c *ChainStatus) getMarkedStores(days cell.DayRange) markedStores {
 		}
 		return marked, 8 * (cap(marked.all) + cap(marked.crossing))
 	})
-}
-
-// removeStores changes stores, and returns it without trailing zeros.
-func removeStores(stores, removed model.StoreSet) model.StoreSet {
-	for index := range min(len(stores), len(removed)) {
-		stores[index] &^= removed[index]
-	}
-	for len(stores) > 0 && stores[len(stores)-1] == 0 {
-		stores = stores[:len(stores)-1]
-	}
-	return stores
 }
 
 // AddSpanCells adds the multi-day cells, which only gateways without a day close have released. Each is booked on its

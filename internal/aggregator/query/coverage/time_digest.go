@@ -27,14 +27,14 @@ func (v *View) HashTime(scope *layout.Scope, now ChainTime) (digest uint64) {
 	}
 	// The order of the cohorts differs between nodes, so their hashes are added. One cohort stands for all that have the
 	// same effect, which saves the search for a selected store in most of them.
-	effects, hasCurrentStore, hasStoreBehind := make([]progressEffect, 0, 64), false, false
+	effects, hasCurrentStore, hasStoreBehind := make([]progressEffect, 0, 32), false, false
 	for index := range v.getIndex().progress {
 		c := &v.index.progress[index]
 		if zone := c.key.calendar.Index; zone >= len(b.zones) || len(b.zones[zone].ranges) == 0 {
 			continue
 		}
 		effect := b.findEffect(&c.key)
-		if slices.Contains(effects, effect) || !c.stores.Overlaps(doubts.available) {
+		if effect.isBehind && hasStoreBehind || slices.Contains(effects, effect) || !c.stores.Overlaps(doubts.available) {
 			continue
 		}
 		effects = append(effects, effect)
@@ -72,6 +72,8 @@ func (b *coverageBuilder) findEffect(p *progress) progressEffect {
 		return progressEffect{isBehind: true}
 	case p.isOverdue(zone, getRevisableSeconds(b.layout)):
 		effect.released, effect.openedAt, effect.closedAt = p.released, p.openedAt, p.closedAt
+	case effect.unreleased == never: // It cannot fall behind in any zone.
+		effect.zone = 0
 	}
 	return effect
 }

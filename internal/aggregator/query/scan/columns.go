@@ -150,8 +150,8 @@ func (s *measureSet) resolveColumn(field, name string, spec *querypb.Spec) (outp
 	return column, nil
 }
 
-// resolveColumns needs the other fields of spec.
-func (s *measureSet) resolveColumns(query *model.Query, spec *querypb.Spec, output *Presentation) (err error) {
+// resolveColumns needs those fields of spec that Planner.resolveColumns passes.
+func (s *measureSet) resolveColumns(query *model.Query, spec *querypb.Spec, output *columnList) (err error) {
 	if len(query.Columns) > 0 && (len(query.Measures) > 0 || query.Bounds) {
 		return newInvalidError("columns lists all of the result's columns; remove measures and bounds")
 	}

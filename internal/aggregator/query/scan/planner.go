@@ -26,6 +26,7 @@ type Planner struct {
 	// queries is keyed by QueryDigest, and plans by the encoded spec.
 	queries      memo.Cache[*ResolvedQuery]
 	plans        memo.Cache[*Plan]
+	columnLists  memo.Cache[*resolvedColumns]
 	productPlans memo.Cache[productPlan]
 	columnPlans  memo.Cache[*columnPlan]
 	// leftOutIndexes is the exception: each follows the cuts of the requests that use it.

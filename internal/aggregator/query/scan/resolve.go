@@ -2,6 +2,7 @@ package scan
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -14,13 +15,18 @@ import (
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
+// columnList holds the columns and the order of a result. Queries that differ only in dates and ids share one.
+type columnList struct {
+	columns      []outputColumn
+	columnNames  []string
+	orderBy      *outputColumn
+	isDescending bool
+}
+
 // Presentation is the part of a query that only the coordinator needs.
 type Presentation struct {
-	dimensionNames                  []string
-	columns                         []outputColumn
-	columnNames                     []string
-	orderBy                         *outputColumn
-	isDescending                    bool
+	dimensionNames []string
+	*columnList
 	offset, limit                   int
 	CoverageDetails                 bool
 	awaitsReturns, withholdsReturns bool // See resolvePendingReturns.
@@ -34,7 +40,14 @@ func (p *Presentation) estimateBytes() (byteCount int) {
 	for _, name := range p.dimensionNames {
 		byteCount += 16 + len(name)
 	}
-	return byteCount + cap(p.columns)*int(unsafe.Sizeof(outputColumn{})+unsafe.Sizeof(""))
+	return byteCount + p.countBytes()/columnListShareCount
+}
+
+// columnListShareCount is a low estimate of the number of cached queries that keep one columnList.
+const columnListShareCount = 4
+
+func (l *columnList) countBytes() int {
+	return cap(l.columns) * int(unsafe.Sizeof(outputColumn{})+unsafe.Sizeof(""))
 }
 
 // resolveQuery is Planner.ResolveQuery without a cache.
@@ -47,7 +60,7 @@ func (p *Planner) resolveQuery(query *model.Query, getToday func() cell.Day) (*q
 		resolveRefundBasis(query.RefundBasis, spec),
 		resolveFilter(l, &query.Filter, spec),
 		resolveDimensions(l, query.GroupBy, spec),
-		p.measures.resolveColumns(query, spec, output),
+		p.resolveColumns(query, spec, output),
 		resolvePendingReturns(query, l.Catalog.CorrectionWindowDays, getToday, spec, output),
 		resolveLimit(query, output),
 		resolveMinVersions(l, query.MinVersions, spec),
@@ -57,6 +70,35 @@ func (p *Planner) resolveQuery(query *model.Query, getToday func() cell.Day) (*q
 	}
 	p.measures.resolveTop(spec, output)
 	return spec, output, nil
+}
+
+// resolvedColumns is the result of measureSet.resolveColumns. spec has only the fields that it uses.
+type resolvedColumns struct {
+	columnList
+	spec *querypb.Spec
+	err  error
+}
+
+// resolveColumns caches measureSet.resolveColumns, which would be most of the work for a query that is not cached.
+func (p *Planner) resolveColumns(query *model.Query, spec *querypb.Spec, output *Presentation) error {
+	// The columns depend on whether there is a filter, and on whether it has one category, but on no id.
+	departmentCount, categoryCount := min(len(spec.Departments), 1), min(len(spec.Categories), 2)
+	hours, comparisonCount := min(spec.Hours, 1), len(listOffsets(spec))
+	key := binary.AppendUvarint(make([]byte, 0, 2048), uint64(spec.Dimensions))
+	key = append(key, byte(departmentCount), byte(categoryCount), byte(hours), byte(comparisonCount))
+	key = appendStrings(appendStrings(appendFlag(key, query.Bounds), query.Columns), query.Measures)
+	resolved := p.columnLists.GetValue(append(key, query.OrderBy...), func() (*resolvedColumns, int) {
+		r := &resolvedColumns{spec: &querypb.Spec{
+			Dimensions: spec.Dimensions, Hours: hours,
+			Departments: make([]uint32, departmentCount), Categories: make([]uint32, categoryCount),
+			CompareDays: int32(min(comparisonCount, 1)), AlsoCompareDays: int32(comparisonCount / 2),
+		}}
+		r.err = p.measures.resolveColumns(query, r.spec, &r.columnList)
+		return r, r.countBytes() + len(key) // An error quotes a name.
+	})
+	output.columnList, spec.Measures, spec.Sides = &resolved.columnList, resolved.spec.Measures, resolved.spec.Sides
+	spec.HasBounds, spec.HasFoldedRows = resolved.spec.HasBounds, resolved.spec.HasFoldedRows
+	return resolved.err
 }
 
 func resolveLimit(query *model.Query, output *Presentation) error {
