@@ -101,6 +101,9 @@ The engine chooses a scan's priority by its cost, so a rule's short query runs a
 The provider reports neither a new group nor a deleted account, so a rule uses the groups of the last sign-in, for 7 days. A sign-in without any group is refused, and still recorded.
 A revocation refuses only earlier tokens, so it is tested against the sign-in that created the rule: signing in again revives nothing. A token's rules belong to its digest, not to its name, which a successor may get.
 
+A notification first recorded its owner's grant, and was visible while she kept that grant and the stores that it named. A second reader found the leak: after a store has moved to another region, a regional total or a caveat still describes it.
+It now records every store that its query selected. A pending alert with a store that she has lost is cancelled, and a report is built again without it.
+
 ## Destinations
 
 They are in the signed catalog, so all nodes agree and a removal is confirmed like a revocation. Rules name a webhook by id, so no analyst supplies a URL or reads one in an error.

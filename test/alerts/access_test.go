@@ -105,6 +105,39 @@ func TestRuleSeesOnlyItsTokensStoresAndEndsWithIt(t *testing.T) {
 	f.requireFindings(operator, millID, "Mill Park (S1): 120.00", "Mill Park (S1): 132.00")
 }
 
+func TestNotificationOfAMovedStoreIsHiddenAndCancelled(t *testing.T) {
+	t.Parallel()
+	f := startChain(t)
+	f.closeDay(2, 0, 21, usualShoppers)
+	f.mail.SetCheck(func(notifytest.Email) error { return errRefused })
+	north, total := f.addToken("nina", "--region", "north"), buildSalesRule(recipient)
+	total.Query.GroupBy = nil
+	oak := total
+	oak.Query.Filter.Store = []string{"N2"}
+	report := client.Rule{Name: "Report", Kind: client.RuleReport, Query: total.Query, Emails: total.Emails}
+	totalID, oakID, reportID := f.saveRule(north, total), f.saveRule(north, oak), f.saveRule(north, report)
+	f.setClock(getInstant(3, 12, 0))
+	for _, id := range []string{totalID, oakID, reportID} {
+		f.waitForRefusal(id)
+	}
+	f.Chain.Stores[0].Region = "south"
+	f.requireNoError(f.ApplyChain(t.Context()))
+	// An attempt that was authorized before the edit has ended once a later one is cancelled.
+	operator := f.newAnalyst(f.OperatorToken)
+	f.requireSubstrings(f.waitForHistory(operator, totalID, 1), "N1", "State:cancelled", "no longer see")
+	f.mail.SetCheck(nil)
+	f.requireSubstrings(f.waitForHistory(operator, reportID, 1), "N1", "State:sent")
+	f.requireFindings(north, oakID, "Oak Street (N2): 126.00")
+	f.requireFindings(north, totalID)
+	f.requireFindings(north, reportID)
+	for _, email := range f.mail.ListMessages() {
+		if strings.Contains(email.Text, "N1") ||
+			email.Workbook != nil && strings.Contains(f.readWorkbook(email.Workbook), "N1") {
+			t.Errorf("the email %q names the store that has moved", email.Text)
+		}
+	}
+}
+
 func TestRulesFollowTheOwnersLastSignIn(t *testing.T) {
 	t.Parallel()
 	f := startChain(t)

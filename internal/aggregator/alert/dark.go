@@ -165,6 +165,6 @@ func judgeDarkness(e *evaluation, today cell.Day, r *reading, stores selection) 
 		}
 		// The version tells this outage of a region from its next one, and the date does after a restore.
 		e.addNotification(buildNotification(cell.DayRange{First: today, Last: today}, summary, indexes, describe),
-			e.version, today, newKeys)
+			stores, e.version, today, newKeys)
 	}
 }

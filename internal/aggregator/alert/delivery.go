@@ -176,7 +176,8 @@ func (d *dispatcher) authorizeAttempt(a *attempt) (*savedRule, *access.Principal
 	if err != nil {
 		return nil, nil, err
 	}
-	if !a.notification.isVisible(principal) {
+	// All that a report says of any store is computed again for each attempt.
+	if rule.Kind != model.RuleReport && !a.notification.isVisible(principal.GetScope()) {
 		return nil, nil, refusal.New(refusal.Forbidden, "the owner may no longer see some of its stores")
 	}
 	return rule, principal, checkDestination(a.delivery, principal.GetScope().Catalog.Notifications)

@@ -30,7 +30,7 @@ func (s *Service) ListNotifications(
 		case !principal.IsOperator() && notification.OwnerKey != ownKey:
 		case ruleID != "" && notification.RuleID != ruleID:
 		case cursor != "" && formatCursor(notification) >= cursor:
-		case !notification.isVisible(principal):
+		case !notification.isVisible(principal.GetScope()):
 		case len(list.Notifications) == historyPageSize:
 			list.NextCursor = formatCursor(last)
 			return list, nil

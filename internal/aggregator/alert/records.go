@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -80,8 +81,8 @@ type progress struct {
 type savedNotification struct {
 	model.Notification
 	OwnerKey string `json:"owner_key"`
-	// Grant is what the owner could see at the evaluation.
-	Grant chain.Grant `json:"grant,omitzero"`
+	// Stores has every store that its query selected, from encodeStores. Any figure or caveat can describe any of them.
+	Stores []byte `json:"stores"`
 	// Created is by the system clock, unlike Time.
 	Created time.Time `json:"created"`
 
@@ -97,17 +98,40 @@ func (n *savedNotification) isPending() bool {
 	return slices.ContainsFunc(n.Deliveries, func(d model.Delivery) bool { return d.State == model.DeliveryPending })
 }
 
-// isVisible reports whether principal may see every store that n can describe.
-func (n *savedNotification) isVisible(principal *access.Principal) bool {
-	scope := principal.GetScope()
-	isHiddenStore := func(id string) bool { return !scope.HasStoreID(id) }
-	isHiddenRegion := func(id string) bool { return !slices.Contains(principal.Regions, id) }
-	hasMovedStore := func(finding model.Finding) bool {
-		id, found := finding.Labels[model.DimensionStore]
-		return found && isHiddenStore(id)
+// encodeStores returns two varints for each run of consecutive codes: the codes skipped before it, and its length.
+func encodeStores(codes []chain.StoreCode) (encoded []byte) {
+	for start, end, nextCode := 0, 0, uint32(0); start < len(codes); start = end {
+		end = start + 1
+		for end < len(codes) && codes[end] == codes[end-1]+1 {
+			end++
+		}
+		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(codes[start]-nextCode)), uint64(end-start))
+		nextCode = codes[end-1] + 1
 	}
-	return scope.IsWholeChain() || !n.Grant.IsWholeChain() && !slices.ContainsFunc(n.Grant.Regions, isHiddenRegion) &&
-		!slices.ContainsFunc(n.Grant.Stores, isHiddenStore) && !slices.ContainsFunc(n.Findings, hasMovedStore)
+	return encoded
+}
+
+// isVisible reports whether scope has every store of n. One may have moved to another region since.
+func (n *savedNotification) isVisible(scope *access.Scope) bool {
+	if scope.IsWholeChain() {
+		return true
+	}
+	stores, code := scope.Catalog.Stores, uint64(0)
+	for reader := bytes.NewReader(n.Stores); reader.Len() > 0; {
+		skippedCount, skipErr := binary.ReadUvarint(reader)
+		length, lengthErr := binary.ReadUvarint(reader)
+		if skipErr != nil || lengthErr != nil {
+			return false
+		}
+		code += skippedCount
+		for range length {
+			if code >= uint64(len(stores)) || !scope.HasStore(&stores[code]) {
+				return false
+			}
+			code++
+		}
+	}
+	return true
 }
 
 // snapshot has the table's rules and notifications. It is immutable.

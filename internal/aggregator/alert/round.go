@@ -61,14 +61,15 @@ func (e *evaluation) limitCatchUp() {
 	e.progress.Day = max(e.progress.Day, today-maxCatchUpDays)
 }
 
-// addNotification adds notification, whose id derives from the rule and occurrence alone.
-func (e *evaluation) addNotification(notification model.Notification, occurrence ...any) {
+// addNotification adds a notification about stores, whose id derives from the rule and occurrence alone.
+func (e *evaluation) addNotification(notification model.Notification, stores selection, occurrence ...any) {
 	digest := sha256.Sum256(fmt.Appendln([]byte(e.ID+" "), occurrence...))
 	notification.ID, notification.Time = hex.EncodeToString(digest[:16]), e.clock.now.UTC().Truncate(time.Second)
 	notification.RuleID, notification.RuleName, notification.Kind = e.ID, e.Name, e.Kind
 	notification.Deliveries = listDeliveries(&e.Rule)
 	e.notifications = append(e.notifications, &savedNotification{
-		Notification: notification, OwnerKey: e.Owner.GetKey(), Grant: e.principal.Grant, Created: time.Now().UTC(),
+		Notification: notification, OwnerKey: e.Owner.GetKey(), Stores: encodeStores(stores.codes),
+		Created: time.Now().UTC(),
 	})
 }
 

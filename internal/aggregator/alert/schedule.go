@@ -63,7 +63,7 @@ func listReportChecks(e *evaluation) []check {
 		if r.Status == model.StatusComplete || due.isPastDeadline {
 			notification := model.Notification{From: due.days.First.String(), To: due.days.Last.String()}
 			notification.Summary, notification.Caveats = describeReport(due.days, r)
-			e.addNotification(notification, due.days)
+			e.addNotification(notification, r.getWholeSelection(), due.days)
 			e.finishRange(due)
 		}
 		return nil
@@ -149,5 +149,5 @@ func reportFalls(e *evaluation, days cell.DayRange, r *reading, stores selection
 			"Not judged, since the day is missing, open, unverified or shut: %d of %s.",
 			leftOutCount, formatCount(len(stores.codes), "store"))}
 	}
-	e.addNotification(notification, days)
+	e.addNotification(notification, stores, days)
 }

@@ -147,7 +147,7 @@ func judgeThreshold(e *evaluation, days cell.DayRange, column export.Column, r *
 		return finding
 	})
 	notification.Caveats = r.listCaveats(stores)
-	e.addNotification(notification, period, newKeys)
+	e.addNotification(notification, stores, period, newKeys)
 }
 
 // listNamedRows returns the rows of stores that have a label in each dimension, which leaves out the folded ones.

@@ -64,7 +64,7 @@ func (s *Service) attachWorkbook(
 		}))
 	}
 	if err != nil && !isTransient(err) {
-		report.Caveats = append([]string{"No workbook is attached: " + err.Error()}, report.Caveats...)
+		report.Summary, report.Caveats = "No workbook for "+formatDays(days), []string{"The report failed: " + err.Error()}
 		return nil
 	}
 	return err
