@@ -139,7 +139,13 @@ func appendCoverage(buffer []byte, coverage *Coverage) []byte {
 
 // Compact returns the column with only the labels that its rows use, in order of first use.
 func (c *DimensionColumn) Compact() DimensionColumn {
-	compact := DimensionColumn{Name: c.Name, Codes: make([]uint32, len(c.Codes))}
+	return c.CompactInto(DimensionColumn{Codes: make([]uint32, len(c.Codes))})
+}
+
+// CompactInto is Compact, and reuses the arrays of buffer.
+func (c *DimensionColumn) CompactInto(buffer DimensionColumn) DimensionColumn {
+	compact := DimensionColumn{Name: c.Name, Labels: buffer.Labels[:0]}
+	compact.Codes = slices.Grow(buffer.Codes[:0], len(c.Codes))[:len(c.Codes)]
 	pooled := zeroCodesPool.Get().(*[]uint32)
 	if len(*pooled) < len(c.Labels) {
 		*pooled = make([]uint32, len(c.Labels))

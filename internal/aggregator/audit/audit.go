@@ -64,7 +64,8 @@ type Record struct {
 	Queries      []model.Query `json:"-"`
 	RequestBytes int           `json:"-"`
 
-	queryID, queryText string
+	queryID   string
+	queryText []byte
 }
 
 // encodeQueries replaces Queries with their id and their text, which it cuts after maxQueryBytes.
@@ -80,7 +81,10 @@ func (r *Record) encodeQueries() {
 	text, _ := json.Marshal(queries) // Query has only encodable fields.
 	digest := sha256.Sum256(text)
 	r.queryID = hex.EncodeToString(digest[:queryIDByteLength])
-	r.queryText = string(text[:min(len(text), maxQueryBytes)])
+	r.queryText = text
+	if len(text) > maxQueryBytes {
+		r.queryText = slices.Clone(text[:maxQueryBytes])
+	}
 	r.Queries, r.RequestBytes = nil, len(r.queryText)
 }
 
@@ -104,6 +108,7 @@ type Log struct {
 
 	// Only Run uses these.
 	file          io.WriteCloser
+	lines         bytes.Buffer
 	recentQueries map[[2]string]time.Time // By token name and query id: when the text was written.
 
 	// mutex guards the fields below.
@@ -136,7 +141,7 @@ func (l *Log) Append(record *Record) {
 	}
 	if !l.tryAppend(record) {
 		record.encodeQueries()
-		record.queryText, record.RequestBytes = "", 0
+		record.queryText, record.RequestBytes = nil, 0
 		l.tryAppend(record)
 	}
 }
@@ -209,18 +214,31 @@ func (l *Log) flushQueue() (recordCount int, err error) {
 	return len(records), err
 }
 
+// encodeLines returns text that is valid until its next call.
 func (l *Log) encodeLines(records []*Record, droppedCount int) []byte {
-	var buffer bytes.Buffer
+	buffer := &l.lines
+	if buffer.Cap() > maxQueuedBytes/2 {
+		*buffer = bytes.Buffer{}
+	}
+	buffer.Reset()
 	if droppedCount > 0 {
 		buffer.WriteByte('\n') // A failed write can have left part of a line.
 	}
-	encoder := json.NewEncoder(&buffer)
+	encoder := json.NewEncoder(buffer)
 	for index, record := range records {
 		entry := l.buildLine(record)
 		if index == 0 {
 			entry.DroppedCount = droppedCount
 		}
+		queries := entry.Queries // The encoder would parse them again, which takes longer than all else.
+		entry.Queries = nil
 		_ = encoder.Encode(entry) // A line has only encodable fields.
+		if queries != nil {
+			buffer.Truncate(buffer.Len() - len("}\n"))
+			buffer.WriteString(`,"queries":`)
+			buffer.Write(queries)
+			buffer.WriteString("}\n")
+		}
 	}
 	return buffer.Bytes()
 }
@@ -232,7 +250,7 @@ func (l *Log) buildLine(record *Record) line {
 	if record.queryID == "" || record.Time.Sub(l.recentQueries[key]) < repeatInterval {
 		return entry
 	}
-	if record.queryText == "" {
+	if record.queryText == nil {
 		entry.AreQueriesOmitted = true
 		return entry
 	}
@@ -241,9 +259,9 @@ func (l *Log) buildLine(record *Record) line {
 	}
 	l.recentQueries[key] = record.Time
 	if len(record.queryText) == maxQueryBytes {
-		entry.TruncatedQueries = record.queryText
+		entry.TruncatedQueries = string(record.queryText)
 	} else {
-		entry.Queries = json.RawMessage(record.queryText)
+		entry.Queries = record.queryText
 	}
 	return entry
 }

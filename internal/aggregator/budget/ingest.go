@@ -122,6 +122,14 @@ func (b *Budget) SetLiveDemand(hasLivePushes, hasLiveBurst bool) {
 	b.hasLiveBurst.Store(hasLiveBurst)
 }
 
+// IsBusy reports whether interactive requests wait for the cores, or just have.
+func (b *Budget) IsBusy() bool {
+	demand := b.getDemand()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.ledger.IsOutranked(share.Live, time.Since(b.startTime), demand)
+}
+
 // IsAtPeak reports whether requests compete with a live burst. Work that no request and no connected store needs then
 // waits. See journal/decisions/page-path.md.
 func (b *Budget) IsAtPeak() bool {

@@ -33,14 +33,15 @@ type packedEncoder struct {
 	compressed []byte
 	codes      []int64
 	versions   []uint64
+	dimension  model.DimensionColumn
 }
 
 var packedEncoderPool = sync.Pool{New: func() any { return new(packedEncoder) }}
 
 func (e *packedEncoder) release() {
-	const maxPooledBytes = 4 << 20
+	const maxPooledBytes = 4 << 20 // A row takes a code twice, and a label.
 	e.stream, e.scratch = nil, e.scratch[:0]
-	if cap(e.scratch)+cap(e.compressed)+8*cap(e.codes)+8*cap(e.versions) <= maxPooledBytes {
+	if cap(e.scratch)+cap(e.compressed)+32*cap(e.codes)+8*cap(e.versions) <= maxPooledBytes {
 		packedEncoderPool.Put(e)
 	}
 }
@@ -121,7 +122,8 @@ func (e *packedEncoder) appendCaveats(buffer []byte, caveats *model.Caveats, isC
 func (e *packedEncoder) appendColumns(buffer []byte, result *model.Result) []byte {
 	buffer = append(buffer, `,"packed_dimensions":{`...)
 	for index := range result.Dimensions {
-		column := result.Dimensions[index].Compact()
+		e.dimension = result.Dimensions[index].CompactInto(e.dimension)
+		column := &e.dimension
 		e.codes = slices.Grow(e.codes[:0], result.RowCount)
 		for _, code := range column.Codes {
 			e.codes = append(e.codes, int64(int32(code))) // model.NullCode becomes -1.

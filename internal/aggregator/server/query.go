@@ -193,6 +193,8 @@ func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
 	if err != nil {
 		return "", err
 	}
+	content.isDense = format == packedFormat && request.KnownRevision == batch.ChainRevision &&
+		e.request.Header.Get(model.KnownVersionsHeader) != ""
 	return outcomeBatch, e.writeTaggedReply(content, batch.Tag)
 }
 

@@ -52,6 +52,8 @@ type reply struct {
 	class  budget.Class
 	timing model.Timing
 	encode func(io.Writer) error
+	// isDense means that gzip would save only about half, so a node whose requests queue sends it as it is.
+	isDense bool
 	// needsLength makes encode run twice, first only to find the Content-Length. header must not be nil.
 	needsLength bool
 }
@@ -103,7 +105,7 @@ type replyWriter struct {
 func (e *exchange) writeReply(content reply) (err error) {
 	pooled := bufferPool.Get().(*[]byte)
 	w := &replyWriter{exchange: e, reply: content, buffer: (*pooled)[:0]}
-	w.isCompressed = content.mediaType == jsonMediaType && acceptsGzip(e.request)
+	w.isCompressed = content.mediaType == jsonMediaType && acceptsGzip(e.request) && !(content.isDense && e.budget.IsBusy())
 	content.class.RunAtPriority(func() {
 		err = e.budget.CatchPanic(func() error { return w.encodeWithPermit(e.request.Context()) })
 	})

@@ -69,14 +69,14 @@ type Demand struct {
 	HasLiveBurst bool
 }
 
-// isOutranked reports whether work of a higher priority than class is queued at now, or has just been.
-func (l *Ledger) isOutranked(class Class, now time.Duration, demand Demand) bool {
+// IsOutranked reports whether work of a higher priority than class is queued at now, or has just been.
+func (l *Ledger) IsOutranked(class Class, now time.Duration, demand Demand) bool {
 	return demand.PageDelay > 0 || now < l.heldUntil || class == Backlog && demand.HasLiveBurst
 }
 
 // CanStart reports whether class may start more work at now.
 func (l *Ledger) CanStart(class Class, now time.Duration, demand Demand) bool {
-	return !l.isOutranked(class, now, demand) || l.coveredAt[class] <= now
+	return !l.IsOutranked(class, now, demand) || l.coveredAt[class] <= now
 }
 
 // GetBacklogWindowScale returns the fraction of its window that Backlog may fill at now. A window is admitted before
