@@ -105,7 +105,8 @@ type replyWriter struct {
 func (e *exchange) writeReply(content reply) (err error) {
 	pooled := bufferPool.Get().(*[]byte)
 	w := &replyWriter{exchange: e, reply: content, buffer: (*pooled)[:0]}
-	w.isCompressed = content.mediaType == jsonMediaType && acceptsGzip(e.request) && !(content.isDense && e.budget.IsBusy())
+	isWorthCompressing := content.mediaType == jsonMediaType && (!content.isDense || !e.budget.IsBusy())
+	w.isCompressed = isWorthCompressing && acceptsGzip(e.request)
 	content.class.RunAtPriority(func() {
 		err = e.budget.CatchPanic(func() error { return w.encodeWithPermit(e.request.Context()) })
 	})

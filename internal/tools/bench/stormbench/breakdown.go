@@ -2,6 +2,8 @@ package stormbench
 
 import (
 	"cmp"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -79,6 +81,27 @@ type SlowPage struct {
 	ReplyBytes int    `json:"reply_bytes"`
 	View       string `json:"view"`
 	Refusal    string `json:"refusal,omitempty"`
+}
+
+// PageSecond describes the pages that were scheduled in one second, which is counted from the start of the storm.
+type PageSecond struct {
+	Second int `json:"second"`
+	Latencies
+	RefusedCount int `json:"refused"`
+}
+
+// listPageSeconds returns the seconds that have pages, in order. Their Latencies are those of the answered ones.
+func listPageSeconds(samples []sample, stormStart time.Time) (seconds []PageSecond) {
+	pagesBySecond := map[int][]sample{}
+	for _, page := range filterSamples(samples, isPage) {
+		second := int(math.Floor(page.scheduled.Sub(stormStart).Seconds()))
+		pagesBySecond[second] = append(pagesBySecond[second], page)
+	}
+	for _, second := range slices.Sorted(maps.Keys(pagesBySecond)) {
+		answered := summarizeSamples(pagesBySecond[second], func(page sample) bool { return page.refusal == nil })
+		seconds = append(seconds, PageSecond{second, answered, len(pagesBySecond[second]) - answered.Count})
+	}
+	return seconds
 }
 
 // listSlowestPages returns the pages from the p99 up, in the order of their scheduled send times.

@@ -50,6 +50,7 @@ type Report struct {
 	MeanParts      LatencyParts                `json:"mean_parts_ms"`
 	TailParts      LatencyParts                `json:"tail_parts_ms"`
 	SlowestPages   []SlowPage                  `json:"slowest_pages,omitempty"`
+	PageSeconds    []PageSecond                `json:"page_seconds,omitempty"`
 	Viewers        map[string]ViewerFigures    `json:"viewers,omitempty"`
 	Current        Latencies                   `json:"current_after_drain,omitzero"`
 	Restarts       []NodeRestart               `json:"restarts,omitempty"`
