@@ -59,7 +59,7 @@ func PrefetchBytes(data []byte) { prefetchLines(data) }
 
 // Subtract returns the stores of b that other lacks, or nil if there are none.
 func (b Bitmap) Subtract(other Bitmap) Bitmap {
-	if other.containsAll(b) {
+	if other.ContainsAll(b) {
 		return nil
 	}
 	return make(Bitmap, len(b)).setDifference(b, other)
