@@ -21,9 +21,13 @@ import (
 
 const (
 	maintenanceInterval = 250 * time.Millisecond
+	// minRepeatDelay limits the rate of the loads that declined reads ask for.
+	minRepeatDelay = 10 * time.Millisecond
 	// After a load that failed, or whose sums did not last for maxLoadDelay, the time until the next doubles up to that.
 	// An import can invalidate one load after another.
 	maxLoadDelay = time.Minute
+	// A load that can wait starts after stormGap without a frame, or after maxLoadDelay.
+	stormGap = 2 * time.Second
 	// unreachableTimeout is how long a node without sums counts as starting while some replica group cannot be reached.
 	unreachableTimeout = 5 * time.Second
 	// maxChangedBytes is the size of a generation's changes from which a new one is loaded.
@@ -52,7 +56,11 @@ type Part struct {
 	options Options
 	views   [incomingSlot + 1]atomic.Pointer[View]
 	// isLoading is set while the node lacks sums, and expects to get them soon.
-	isLoading atomic.Bool
+	isLoading    atomic.Bool
+	isIncomplete chan struct{} // See generation.
+	catalogs     recentCatalogs
+	// frameTime is when the last frame arrived, in Unix nanoseconds.
+	frameTime atomic.Int64
 	// builds holds a *build by its shape and shards.
 	builds sync.Map
 	// recentTime is nil unless Maintain is running. Reading the chain's time for each frame would cost 0.2 ms.
@@ -81,7 +89,7 @@ func (p *Part) getTime() (now int64, today cell.Day) {
 
 // New returns a Part without sums.
 func New(options Options) *Part {
-	p := &Part{options: options}
+	p := &Part{options: options, isIncomplete: make(chan struct{}, 1)}
 	p.isLoading.Store(true)
 	return p
 }
@@ -92,7 +100,7 @@ func (p *Part) StageChanges(shard chain.ShardCode, encoded []byte) (staged any, 
 	if err != nil {
 		return nil, 0, err
 	}
-	s.catalog = getCatalog(p.options.GetLayout())
+	s.catalog = p.getCatalog()
 	s.catalog.listCohorts() // ApplyChanges may need them.
 	return s, byteCount, nil
 }
@@ -101,6 +109,7 @@ func (p *Part) StageChanges(shard chain.ShardCode, encoded []byte) (staged any, 
 func (p *Part) ApplyChanges(shard chain.ShardCode, base, next cut.ID, staged any) {
 	f := frame{shard: shard, base: base, next: next}
 	f.section, _ = staged.(*section)
+	p.frameTime.Store(time.Now().UnixNano())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.cuts = append(p.cuts, make([]cut.ID, max(0, int(shard)+1-len(p.cuts)))...)
@@ -139,25 +148,36 @@ func (p *Part) listCuts() []cut.ID {
 func (p *Part) startRecording() []cut.ID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isRecording = true
+	p.isRecording, p.recorded = true, nil
 	return slices.Clone(p.cuts)
 }
 
-// followRecordedFrames makes the successor of v the incoming view. It holds the mutex only for the last few frames.
-func (p *Part) followRecordedFrames(v *View) {
-	for isLast := false; !isLast; {
+// followRecordedFrames makes the successor of v the incoming view, unless that lacks one of the node's cuts. It skips a
+// shard's frames before the cut of v, and holds the mutex only once no frame is left.
+func (p *Part) followRecordedFrames(v *View) (isCurrent bool) {
+	for {
 		p.mutex.Lock()
 		frames := p.recorded
-		p.recorded, isLast = nil, len(frames) == 0
-		if isLast {
-			p.isRecording = false
-			p.views[incomingSlot].Store(v)
+		if len(frames) == 0 {
+			break
 		}
+		p.recorded = nil
 		p.mutex.Unlock()
 		for _, f := range frames {
-			v = v.copyAfterFrame(f)
+			if v.getStamp(f.shard) != nil && v.cuts[f.shard] == f.base {
+				v = v.copyAfterFrame(f)
+			}
 		}
 	}
+	defer p.mutex.Unlock()
+	for shard, s := range v.stamps {
+		if s != nil && v.cuts[shard] != p.cuts[shard] {
+			return false
+		}
+	}
+	p.isRecording = false
+	p.views[incomingSlot].Store(v)
+	return true
 }
 
 // endLoad makes the incoming view the serving one, or drops it.
@@ -181,14 +201,23 @@ func (p *Part) editView(slot int, edit func(*View)) {
 }
 
 // Refresh does at once all that Maintain would do soon, and must not run beside it.
-func (p *Part) Refresh(ctx context.Context, owners reader.Owners) error {
-	c, l := getCatalog(owners.GetLayout()), loader{Part: p}
+func (p *Part) Refresh(ctx context.Context, owners reader.Owners) (LoadSource, error) {
+	c, l := p.getCatalog(), loader{Part: p}
 	_, today := p.getTime()
-	if _, isCurrent := l.checkView(p.views[servingSlot].Load(), c, today); !isCurrent {
+	err := p.completeView(ctx, owners, servingSlot)
+	if reason, _ := l.checkView(p.views[servingSlot].Load(), c, today); reason != "" || err != nil {
 		return p.loadGeneration(ctx, owners, c, today, budget.Interactive)
 	}
 	p.views[servingSlot].Load().applyAllMoves()
-	return p.loadLayers(ctx, owners, servingSlot)
+	return NoLoad, nil
+}
+
+// completeView loads the patches and the layers that the view in slot lacks.
+func (p *Part) completeView(ctx context.Context, owners reader.Owners, slot int) error {
+	if p.views[slot].Load() == nil {
+		return nil
+	}
+	return errors.Join(p.loadPatches(ctx, owners, slot), p.loadLayers(ctx, owners, slot))
 }
 
 // Maintain implements reader.Part.
@@ -197,7 +226,8 @@ func (p *Part) Maintain(ctx context.Context, owners reader.Owners) {
 	var group conc.WaitGroup
 	defer group.Wait()
 	group.Go(func() {
-		repeatUntilDone(ctx, func() {
+		repeatUntilDone(ctx, nil, func() {
+			p.getCatalog()
 			now, today := p.options.GetTime()
 			p.recentTime.Store(&chainTime{now, today})
 			if v := p.views[servingSlot].Load(); v != nil {
@@ -206,17 +236,18 @@ func (p *Part) Maintain(ctx context.Context, owners reader.Owners) {
 		})
 	})
 	group.Go(func() {
-		repeatUntilDone(ctx, func() {
-			if err := p.loadLayers(ctx, owners, servingSlot); err != nil {
-				p.options.Logger.Debug("cannot load the cohorts' sums at the chain's time", "error", err)
+		repeatUntilDone(ctx, p.isIncomplete, func() {
+			if err := p.completeView(ctx, owners, servingSlot); err != nil {
+				p.options.Logger.Debug("cannot complete the cohorts' sums", "error", err)
 			}
 		})
 	})
 	l := &loader{Part: p, owners: owners}
-	repeatUntilDone(ctx, func() { l.loadIfDue(ctx) })
+	repeatUntilDone(ctx, nil, func() { l.loadIfDue(ctx) })
 }
 
-func repeatUntilDone(ctx context.Context, work func()) {
+// repeatUntilDone calls work each maintenanceInterval, and soon after each signal of isDue, which may be nil.
+func repeatUntilDone(ctx context.Context, isDue <-chan struct{}, work func()) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -224,6 +255,8 @@ func repeatUntilDone(ctx context.Context, work func()) {
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
+		case <-isDue:
+			time.Sleep(minRepeatDelay)
 		}
 	}
 }
@@ -235,6 +268,8 @@ type loader struct {
 	// endTime is when the last load ended, and delay the least time from then until the next.
 	endTime time.Time
 	delay   time.Duration
+	// currentTime is when the view last needed no load.
+	currentTime time.Time
 	// unreachableTime is when the probes began to fail, or zero.
 	unreachableTime time.Time
 	// currentMembers has been found to include the cohorts of currentCatalog.
@@ -242,38 +277,48 @@ type loader struct {
 	currentCatalog *catalog
 }
 
-// hasAllShards reports whether v follows every shard of c that has stores.
-func (v *View) hasAllShards(c *catalog) bool {
-	for shard := range c.Shards {
-		if len(c.Shards[shard].Stores) > 0 && (shard >= len(v.cuts) || v.cuts[shard] == cut.ID{}) {
-			return false
+// hasDroppedShards reports whether v has missed changes, which only a new generation can make up for.
+func (v *View) hasDroppedShards() bool {
+	for shard, s := range v.stamps {
+		if s != nil && v.cuts[shard] == (cut.ID{}) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
-// checkView reports whether v, which may be nil, serves most pages, and whether it is also all that a new one would be.
-func (l *loader) checkView(v *View, c *catalog, today cell.Day) (isUsable, isCurrent bool) {
-	if v == nil {
-		return false, false
+// checkView returns why v, which may be nil, should be replaced, or "". It also reports whether v serves most pages.
+func (l *loader) checkView(v *View, c *catalog, today cell.Day) (reason string, isUsable bool) {
+	switch {
+	case v == nil:
+		return "start", false
+	case v.hasDroppedShards():
+		return "missed changes", false
+	case !v.columnSet.getFit(c).hasProducts || v.dividedCohorts.Contains(0):
+		return "unknown products or stores", false
+	case today != v.today:
+		return "new day", today == v.today+1
+	case !v.columnSet.getFit(c).hasDepartments:
+		return "moved category", true
+	case v.changedBytes.Load() > maxChangedBytes:
+		return "size of the changes", true
+	case l.currentMembers == v.members && l.currentCatalog == c && len(v.dividedCohorts) == 0:
+	case len(v.dividedCohorts) > 0 || !v.members.addStores(c).includes(c.getMembership()):
+		return "changed cohorts", true
 	}
-	fit := v.digests.getFit(c)
-	if !v.hasAllShards(c) || !fit.hasDepartments || len(fit.staleShards) > 0 || v.dividedCohorts.Contains(0) ||
-		today < v.today || today > v.today+1 {
-		return false, false
-	}
-	if (l.currentMembers != v.members || l.currentCatalog != c) && v.members.addStores(c).includes(c.getMembership()) {
-		l.currentMembers, l.currentCatalog = v.members, c
-	}
-	return true, l.currentMembers == v.members && l.currentCatalog == c && today == v.today &&
-		len(v.dividedCohorts) == 0 && v.changedBytes.Load() < maxChangedBytes
+	l.currentMembers, l.currentCatalog = v.members, c
+	return "", true
 }
 
 func (l *loader) loadIfDue(ctx context.Context) {
-	c := getCatalog(l.owners.GetLayout())
+	c := l.getCatalog()
 	_, today := l.getTime()
-	isUsable, isCurrent := l.checkView(l.views[servingSlot].Load(), c, today)
-	if isCurrent || time.Since(l.endTime) < l.delay {
+	reason, isUsable := l.checkView(l.views[servingSlot].Load(), c, today)
+	if reason == "" {
+		l.currentTime = time.Now()
+	}
+	isInStorm := time.Since(time.Unix(0, l.frameTime.Load())) < stormGap && time.Since(l.currentTime) < maxLoadDelay
+	if reason == "" || time.Since(l.endTime) < l.delay || isUsable && isInStorm {
 		return
 	}
 	if err := l.probeGroups(ctx, l.owners, c); err != nil {
@@ -294,13 +339,15 @@ func (l *loader) loadIfDue(ctx context.Context) {
 	}
 	l.isLoading.Store(!isUsable && (l.delay == 0 || l.isLoading.Load()))
 	start := time.Now()
-	err := l.loadGeneration(ctx, l.owners, c, today, class)
+	_, today = l.options.GetTime() // At a start, the last frames may have come after the recent time.
+	source, err := l.loadGeneration(ctx, l.owners, c, today, class)
 	l.endTime, l.unreachableTime, l.delay = time.Now(), time.Time{}, min(max(2*l.delay, maintenanceInterval), maxLoadDelay)
 	if l.delay > unreachableTimeout {
 		l.isLoading.Store(false)
 	}
 	if err == nil {
-		l.options.Logger.Info("loaded the cohorts' sums", "today", today, "duration", time.Since(start))
+		l.options.Logger.Info("loaded the cohorts' sums",
+			"reason", reason, "today", today, "source", source, "duration", time.Since(start))
 	} else if ctx.Err() == nil {
 		l.options.Logger.Warn("cannot load the cohorts' sums; the replicas answer until a retry", "error", err)
 	}
