@@ -44,6 +44,8 @@ type store struct {
 	machines [2]*machine
 	// isPartitioned stalls the traffic between the machines.
 	isPartitioned atomic.Bool
+	// allowsFencedDays accepts the report of a fenced gateway, which otherwise fails the test.
+	allowsFencedDays atomic.Bool
 	// tasks has every goroutine of the test.
 	tasks sync.WaitGroup
 
@@ -242,6 +244,10 @@ func (m *machine) runUplink(
 func (s *store) answerRequest(request *wire.GatewayMessage) (reply *wire.AggregatorMessage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if request.GetFencedDays() != nil && s.allowsFencedDays.Load() {
+		saved := &wire.AggregatorMessage_ConflictSaved{ConflictSaved: true}
+		return &wire.AggregatorMessage{RequestId: request.RequestId, Body: saved}
+	}
 	if request.GetRestore() != nil {
 		s.adoptionCount++
 	}

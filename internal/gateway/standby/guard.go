@@ -26,6 +26,9 @@ type Guard struct {
 	// stepDownCause is set once, under both mutexes of the machine. hasDamage needs memberMutex.
 	stepDownCause error
 	hasDamage     bool
+	// mayBeExcluded lasts from the end of a stream until the next ack, and needs memberMutex. A fence in that time can be
+	// the exclusion by a peer that has since lost its directory, and so has taken a copy of this one.
+	mayBeExcluded bool
 }
 
 // GetDirectory returns the mirrored directory.
@@ -117,7 +120,7 @@ func (g *Guard) HandleAck(epoch uint64) error {
 	return g.machine.updateMember(func(member *pairing.Member) {
 		if g.stepDownCause == nil {
 			member.HandleExclusionAck(epoch)
-			g.machine.foreignSince = time.Time{}
+			g.machine.foreignSince, g.mayBeExcluded = time.Time{}, false
 		}
 	})
 }

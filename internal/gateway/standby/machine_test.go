@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/standby"
 	"github.com/storesum/storesum/internal/vfs/memfs"
+	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/test/store/storetest"
 )
 
@@ -159,6 +161,32 @@ func TestExcludedStandbyWaitsForTheReplaceTimeout(t *testing.T) {
 		s.requireSales(passive)
 		if s.adoptionCount == 0 {
 			s.Error("the excluded standby continues from its own directory")
+		}
+	})
+}
+
+// The returning process pairs before it learns of its exclusion, whose author no longer has the newest version either.
+func TestExcludedProcessRecoversAfterItsPeerHasLostItsDisk(t *testing.T) {
+	runPaired(t, func(s *store, active, passive *machine) {
+		s.allowsFencedDays.Store(true)
+		s.isPartitioned.Store(true)
+		active.isOffline.Store(true)
+		time.Sleep(recoveryTimeout)
+		s.requireSales(passive)
+		passive.kill()
+		passive.start(nil)
+		s.isPartitioned.Store(false)
+		s.waitUntilMirrored()
+		active.isOffline.Store(false)
+		s.advanceClock(time.Hour)
+		time.Sleep(recoveryTimeout)
+		state := s.waitUntilMirrored().process.Load().GetState()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		summary := s.central.State.Summary
+		if state.IsFenced || summary.GetReleasedThrough() < s.now.Add(-time.Hour).Unix() ||
+			!slices.ContainsFunc(summary.Gaps, func(gap *wire.Gap) bool { return gap.Reason == wire.Gap_GATEWAY_REPLACED }) {
+			s.Errorf("the state is %+v and the summary %v; expected no fence, a release and the loss's gap", state, summary)
 		}
 	})
 }

@@ -132,7 +132,7 @@ func (s *supervisor) superviseService() error {
 	var cause error
 	_ = s.updateMember(func(member *pairing.Member) { // After a failure the machine is not alone either.
 		switch {
-		case v.health.IsFenced && (member.Record.IsAlone || member.Phase == pairing.Excluding):
+		case v.health.IsFenced && (member.Record.IsAlone || member.Phase == pairing.Excluding || v.guard.mayBeExcluded):
 			member.Record.IsAlone = false
 			v.guard.stepDown(errFenced)
 		case v.health.IsFailing && !member.Record.IsAlone && member.Phase != pairing.Copying &&
@@ -283,6 +283,9 @@ func (s *supervisor) startSending(c *connection, streamID uint64) error {
 		maxDelay := s.config.TakeoverTimeout
 		_ = s.updateMember(func(member *pairing.Member) { // The record does not change.
 			s.closeStream()
+			if guard := s.getView().guard; guard != nil {
+				guard.mayBeExcluded = true
+			}
 			if member.Phase >= pairing.Copying && member.Phase <= pairing.Paired {
 				member.Reset(member.Record)
 			}
