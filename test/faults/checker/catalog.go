@@ -112,6 +112,12 @@ func (s *catalogStore) isUnreliable() bool { return s.Attributes["gateway"] == "
 // clearsGaps reports whether the store's gaps are cleared after a replay, instead of ended by control totals.
 func (s *catalogStore) clearsGaps() bool { return s.Attributes["recovery"] == "clear" }
 
+// getRegion returns the region that a store has in c.
+func (c *catalog) getRegion(storeID string) string {
+	index := slices.IndexFunc(c.Stores, func(store *catalogStore) bool { return store.ID == storeID })
+	return c.Regions[c.Stores[index].Region].ID
+}
+
 // listCategories returns the product codes of the categories in the chain file.
 func (c *catalog) listCategories() (codes []int) {
 	for code, product := range c.Products {

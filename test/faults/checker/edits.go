@@ -64,11 +64,18 @@ func (r *localRun) editCatalog(ctx context.Context) error {
 	return nil
 }
 
-// editStoresOrProducts makes the next edit of the cycle: move a category, add a store, add a category.
+// editStoresOrProducts makes the next edit of the cycle: move a category, add a store, add a category. With
+// pages, a move of a store precedes each.
 func (r *localRun) editStoresOrProducts() (kind, target string) {
 	file, index := r.cluster.Chain, r.editCount
 	r.editCount++
 	department := file.Departments[r.random.IntN(len(file.Departments))].ID
+	if r.options.HasPages {
+		if index%2 == 0 {
+			return "store_move", moveStore(file)
+		}
+		index /= 2
+	}
 	switch {
 	case index%3 == 1 && index/3 < additionCount:
 		day, _ := r.getLeadingHour()

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -26,7 +27,10 @@ var chainFile []byte
 // DefaultStepInterval is the real time of one simulated trading hour in a local run.
 const DefaultStepInterval = 100 * time.Millisecond
 
-const faultLogName = "faults.log"
+const (
+	faultLogName        = "faults.log"
+	defaultReplicaCount = 3
+)
 
 // crashPattern matches the Go runtime's report of a crash, which a later restart would otherwise hide.
 var crashPattern = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
@@ -49,6 +53,10 @@ type LocalOptions struct {
 	HasPair bool
 	// HasDoubts adds that store with the inputs of doubt_inputs.go, and the checks of doubts.go.
 	HasDoubts bool
+	// HasPages adds the dashboard's pages and moves of a store, and slows the simulated time; see pages.go.
+	HasPages bool
+	// ReplicaCount is the replication factor, by default 3. AggregatorCount is at least that, and excludes the spare.
+	ReplicaCount, AggregatorCount int
 }
 
 // localRun is a session on processes that the checker starts and injects faults into.
@@ -88,7 +96,13 @@ func recordLocalHistory(ctx context.Context, options LocalOptions) (*History, *R
 	if err := yaml.Unmarshal(chainFile, &clusterOptions.Chain); err != nil {
 		return nil, nil, err
 	}
-	clusterOptions.Chain.Aggregators = listAggregators(options.HasSites)
+	options.ReplicaCount = cmp.Or(options.ReplicaCount, defaultReplicaCount)
+	clusterOptions.Chain.ReplicationFactor = options.ReplicaCount
+	aggregatorCount := max(options.AggregatorCount, options.ReplicaCount)
+	clusterOptions.Chain.Aggregators = listAggregators(aggregatorCount, options.HasSites)
+	if options.HasPages {
+		addSpareRegion(clusterOptions.Chain)
+	}
 	if options.HasRepair {
 		enableRepair(clusterOptions.Chain)
 	}
@@ -145,6 +159,9 @@ func (r *localRun) startCluster(ctx context.Context, faultLog io.Writer) (err er
 	if err != nil {
 		return err
 	}
+	if r.options.HasPages {
+		r.hasPages, r.stepInterval = true, pageStepInterval
+	}
 	if err := r.copyOutputDirectory(); err != nil {
 		return err
 	}
@@ -199,6 +216,9 @@ func (r *localRun) injectFaults(ctx context.Context) error {
 	}
 	if r.options.HasRepair {
 		phases = slices.Insert(phases, 1, r.runRepair)
+	}
+	if r.options.HasPages {
+		phases = slices.Insert(phases, 3, r.editCatalog, r.editCatalog, r.editCatalog)
 	}
 	if r.options.HasSlowNodes {
 		phases = slices.Insert(phases, 2, r.runSlowNodeFaults)

@@ -68,7 +68,7 @@ func getDimension(chain *catalog, name string, store *catalogStore, key cellKey)
 	case name == "store":
 		return store.ID
 	case name == "region":
-		return chain.Regions[store.Region].ID
+		return chain.getRegion(store.ID)
 	case name == "department":
 		return chain.getDepartment(key.product)
 	case name == "category":

@@ -22,6 +22,9 @@ type query struct {
 	Columns         []string `json:"columns,omitempty"`
 	CompareDays     int      `json:"compare_days,omitempty"`
 	AlsoCompareDays int      `json:"also_compare_days,omitempty"`
+	OrderBy         string   `json:"order_by,omitempty"`
+	Limit           int      `json:"limit,omitempty"`
+	StoresOf        *int     `json:"stores_of,omitempty"`
 	AllowPartial    bool     `json:"allow_partial,omitempty"`
 	RefundBasis     string   `json:"refund_basis,omitempty"`
 	CoverageDetails bool     `json:"coverage_details"`
@@ -120,7 +123,7 @@ func (q *query) isHourly() bool {
 func passesList(list []string, id string) bool { return list == nil || slices.Contains(list, id) }
 
 func (q *query) selectsStore(chain *catalog, store *catalogStore) bool {
-	return passesList(q.Filter.Store, store.ID) && passesList(q.Filter.Region, chain.Regions[store.Region].ID)
+	return passesList(q.Filter.Store, store.ID) && passesList(q.Filter.Region, chain.getRegion(store.ID))
 }
 
 func (f *filter) hasProducts() bool { return f.Department != nil || f.Category != nil }

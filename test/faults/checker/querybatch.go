@@ -84,7 +84,9 @@ func (l *answerLog) sendBatch(ctx context.Context, aggregator *endpoint, request
 	end := time.Now()
 	if err == nil && !received.isNotModified {
 		request.entityTag = received.entityTag
+		l.checkEntityTag(aggregator.id, body, received)
 		request.answers, err = decodeBatch(request.Queries, received.body)
+		request.answers = l.resolveRanking(request.answers)
 	}
 	if err != nil {
 		l.recordFailure(body, err)

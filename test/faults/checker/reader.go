@@ -90,6 +90,8 @@ type answerLog struct {
 	newestVersions map[link]uint64
 	// newestRevisions is the last chain revision that each aggregator reported.
 	newestRevisions map[string]uint64
+	// taggedReplies is keyed by the entity tag and the request.
+	taggedReplies map[string]taggedReply
 }
 
 func (l *answerLog) sendQuery(ctx context.Context, aggregator *endpoint, request query) (*answer, error) {

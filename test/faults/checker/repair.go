@@ -20,7 +20,7 @@ func enableRepair(file *chainfile.File) {
 	})
 }
 
-// listShardHolders returns the ids of all replicas. It fails while a shard moves, or has fewer than three. It does not
+// listShardHolders returns the ids of all replicas. It fails while a shard moves, or has too few. It does not
 // ask silent, which may be nil.
 func (r *localRun) listShardHolders(ctx context.Context, silent *localcluster.Aggregator) (ids []string, err error) {
 	for _, member := range r.members {
@@ -35,7 +35,7 @@ func (r *localRun) listShardHolders(ctx context.Context, silent *localcluster.Ag
 			return nil, err
 		}
 		for _, shard := range status.Shards {
-			if shard.Next != nil || len(shard.Replicas) < 3 {
+			if shard.Next != nil || len(shard.Replicas) < r.options.ReplicaCount {
 				return nil, fmt.Errorf("%s has the shard %+v", member.ID, shard)
 			}
 			ids = append(ids, shard.Replicas...)

@@ -35,6 +35,8 @@ const (
 	checkUnverified   = "unverified"
 	checkDoubts       = "doubts"
 	checkDecreases    = "decreases"
+	checkRanking      = "ranking"
+	checkEntityTag    = "entity_tag"
 	checkCrash        = "crash"
 )
 

@@ -29,6 +29,7 @@ const progressTimeout = 40 * time.Second
 type session struct {
 	seed         uint64
 	stepInterval time.Duration
+	hasPages     bool
 	report       *Report
 	// catalogs is History.Catalogs. newestCatalog, which tills and readers use, is the last that every node has.
 	catalogs      []*catalog
@@ -198,14 +199,23 @@ func (s *session) addAggregator(ctx context.Context, id, httpAddress string) {
 	}
 	operator := newEndpoint(s.client, id, httpAddress, s.operatorToken)
 	s.readerGroup.Go(func() { s.runCatalogReader(ctx, operator) })
+	s.readerGroup.Go(func() { s.runSourceCounter(ctx, operator) })
 	s.readerGroup.Go(func() { s.runClock(ctx, operator, rand.New(rand.NewPCG(s.seed, stream+readersPerAggregator))) })
 }
 
 func (s *session) runReader(ctx context.Context, aggregator *endpoint, random *rand.Rand) {
-	for sleepFor(ctx, time.Duration(random.Int64N(int64(maxReadInterval)))) {
+	maxInterval := maxReadInterval
+	if s.hasPages {
+		maxInterval = maxPageReadInterval
+	}
+	for sleepFor(ctx, time.Duration(random.Int64N(int64(maxInterval)))) {
 		day, _ := getStepHour(s.tills[random.IntN(len(s.tills))].getStep())
 		previous, chain := s.answerLog.lastBatch.Load(), s.newestCatalog.Load()
 		switch choice := random.IntN(16); {
+		case s.hasPages && choice >= 14:
+			s.answerLog.sendBatch(ctx, aggregator, generatePage(random, chain, day))
+		case s.hasPages && choice == 13 && previous != nil:
+			s.answerLog.sendBatch(ctx, aggregator, queryBatch{Queries: previous.Queries})
 		case choice == 0:
 			s.answerLog.sendBatch(ctx, aggregator, generateQueryBatch(random, chain, day))
 		case choice < 5 && previous != nil:

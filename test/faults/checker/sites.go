@@ -20,12 +20,12 @@ var siteRoundTrips = []time.Duration{1: 30 * time.Millisecond, 2: 50 * time.Mill
 
 const localRoundTrip = 200 * time.Microsecond
 
-func listAggregators(hasSites bool) []chainfile.FileAggregator {
-	aggregators := make([]chainfile.FileAggregator, len(siteNames))
-	for index, zone := range siteNames {
+func listAggregators(count int, hasSites bool) []chainfile.FileAggregator {
+	aggregators := make([]chainfile.FileAggregator, count)
+	for index := range aggregators {
 		aggregators[index].ID = fmt.Sprintf("agg-%d", index)
 		if hasSites {
-			aggregators[index].Zone = zone
+			aggregators[index].Zone = siteNames[index%len(siteNames)]
 		}
 	}
 	return aggregators

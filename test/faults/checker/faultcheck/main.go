@@ -40,6 +40,9 @@ func newLocalCommand() *cobra.Command {
 			if runCount < 1 || parallelCount < 1 {
 				return fmt.Errorf("--runs is %d and --parallel is %d; both must be at least 1", runCount, parallelCount)
 			}
+			if options.ReplicaCount < 3 {
+				return fmt.Errorf("--replicas is %d; the faults need at least 3", options.ReplicaCount)
+			}
 			total := checker.NewReport()
 			var group errgroup.Group
 			group.SetLimit(parallelCount)
@@ -64,6 +67,9 @@ func newLocalCommand() *cobra.Command {
 	flags.BoolVar(&options.HasRepair, "repair", false, "add a spare, and use automatic repair for membership changes")
 	flags.BoolVar(&options.HasPair, "pair", false, "add a store with two relays and a standby gateway")
 	flags.BoolVar(&options.HasDoubts, "doubts", false, "like --pair, with bad lines, imports and wrong clocks")
+	flags.BoolVar(&options.HasPages, "pages", false, "add the dashboard's pages, and let days pass more slowly")
+	flags.IntVar(&options.ReplicaCount, "replicas", 3, "replication factor")
+	flags.IntVar(&options.AggregatorCount, "aggregators", 0, "number of aggregators, if above --replicas")
 	flags.IntVar(&runCount, "runs", 4, "number of runs, each on a new cluster")
 	flags.IntVar(&parallelCount, "parallel", 4, "number of clusters at a time")
 	return command
