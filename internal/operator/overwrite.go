@@ -58,11 +58,11 @@ func listFileValues(catalog *chain.Catalog) fileValues {
 	values := fileValues{}
 	for _, store := range catalog.Stores {
 		if prefix := "store " + store.ID; !store.Removed {
-			values[prefix+" region"] = catalog.Regions[store.Region].ID
-			store.Code, store.Region, store.Shard, store.AcceptedEpoch = 0, 0, 0, 0
+			store.Code, store.Shard, store.AcceptedEpoch = 0, 0, 0
 			store.OwnClosures, store.FormerRegions, store.Clearings, store.HasUnsyncedLoss = nil, nil, nil, false
 			store.Retirement, store.LaneEdits = chain.Retirement{}, nil
 			values.addFields(prefix, store)
+			values[prefix+" region"] = formatValue(catalog.Regions[store.Region].ID) // It replaces the field's index.
 		}
 	}
 	for _, product := range catalog.Products {

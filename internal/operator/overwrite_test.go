@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
@@ -35,4 +36,19 @@ func TestStaleChainFileUndoesNoEdit(t *testing.T) {
 		return o.Apply(t.Context(), m.writeFile())
 	}))
 	m.expectRevision(6)
+}
+
+func TestStaleChainFileUndoesNoMoveOfAStore(t *testing.T) {
+	m := newMockCluster(t, 1)
+	m.file.Regions = append(m.file.Regions, chain.Named{ID: "west"})
+	requireNoError(t, m.applyFile())
+	swapDirectories, staleRegion := m.copyOutputDirectory(), m.file.Stores[0].Region
+	m.file.Stores[0].Region = "west"
+	requireNoError(t, m.applyFile())
+
+	swapDirectories()
+	m.file.Stores[0].Region, m.file.WeekStart = staleRegion, "monday"
+	expectError(t, m.applyFile(), `store S0 region (now "west")`)
+	m.file.Stores[0].Region = "west"
+	requireNoError(t, m.applyFile())
 }
