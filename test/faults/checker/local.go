@@ -101,7 +101,7 @@ func recordLocalHistory(ctx context.Context, options LocalOptions) (*History, *R
 	aggregatorCount := max(options.AggregatorCount, options.ReplicaCount)
 	clusterOptions.Chain.Aggregators = listAggregators(aggregatorCount, options.HasSites)
 	if options.HasPages {
-		addSpareRegion(clusterOptions.Chain)
+		enablePages(clusterOptions.Chain)
 	}
 	if options.HasRepair {
 		enableRepair(clusterOptions.Chain)

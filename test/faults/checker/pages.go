@@ -40,7 +40,10 @@ const (
 // pagePanels has the groupings that follow the stores of a page.
 var pagePanels = [][]string{nil, {"day"}, {"region"}, {"department"}, {"category"}, {"hour"}}
 
-func addSpareRegion(file *chainfile.File) {
+// enablePages adds the region that a store moves to. It also keeps last year's hours on an aggregator whose clock is
+// 60 days fast, since the model has no expiry.
+func enablePages(file *chainfile.File) {
+	file.HourlyRetentionDays = 500
 	file.Regions = append(file.Regions, chain.Named{ID: movedStoreRegions[1]})
 }
 
