@@ -3,7 +3,6 @@ package alert
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -24,6 +23,13 @@ const shareStatistic = "_share_bp"
 
 func describeColumn(rule *model.Rule, catalog *chain.Catalog) export.Column {
 	return export.DescribeColumn(rule.Column, &rule.Query, catalog.GetCurrencyDecimals())
+}
+
+func formatCondition(rule *model.Rule, column export.Column) string {
+	if rule.Above != nil {
+		return column.Header + " is above " + column.FormatValue(*rule.Above)
+	}
+	return column.Header + " is below " + column.FormatValue(*rule.Below)
 }
 
 // needsCompleteRows reports whether missing data can make the rule's condition true. A like-for-like change leaves it
@@ -56,9 +62,10 @@ func checkThresholdRule(rule *model.Rule, catalog *chain.Catalog) error {
 // listThresholdChecks returns the check of the current period, which is the range's first date. An earlier period has
 // one too until it is complete, or for a day, since its last hours and its offline stores arrive later.
 func listThresholdChecks(e *evaluation) []check {
-	today, lastDay := e.getToday(), e.progress.Day
-	first := e.resolveRange(e.Query.Range, lastDay).First
-	for lastDay < today && e.resolveRange(e.Query.Range, lastDay+1).First == first {
+	today := e.getToday()
+	lastDay := min(e.progress.Day, today)
+	first := e.resolveRange(lastDay).First
+	for lastDay < today && e.resolveRange(lastDay+1).First == first {
 		lastDay++
 	}
 	maps.DeleteFunc(e.progress.Reported, func(period string, _ []uint64) bool { return period < first.String() })
@@ -79,7 +86,7 @@ func listThresholdChecks(e *evaluation) []check {
 }
 
 func buildThresholdCheck(e *evaluation, today cell.Day) check {
-	scope, days := e.principal.GetScope(), e.resolveRange(e.Query.Range, today)
+	scope, days := e.principal.GetScope(), e.resolveRange(today)
 	column := describeColumn(&e.Rule, scope.Catalog)
 	query := buildDatedQuery(e.Query, days)
 	query.Columns = []string{e.Column}
@@ -121,15 +128,14 @@ func judgeThreshold(e *evaluation, days cell.DayRange, column export.Column, r *
 		return
 	}
 	e.progress.setReported(period, mergeKeys(e.progress.Reported[period], keys))
-	direction, sign := "below", 1
+	sign := 1
 	if e.Above != nil {
-		direction, sign = "above", -1
+		sign = -1
 	}
 	slices.SortStableFunc(indexes, func(a, b int) int {
 		return sign * cmp.Compare(values[passedRows[a]], values[passedRows[b]])
 	})
-	summary := fmt.Sprintf("%s is %s %s, %s",
-		column.Header, direction, column.FormatValue(*cmp.Or(e.Above, e.Below)), formatDays(days))
+	summary := formatCondition(&e.Rule, column) + ", " + formatDays(days)
 	notification := buildNotification(days, summary, indexes, func(index int) model.Finding {
 		row := passedRows[index]
 		finding, names := model.Finding{Labels: map[string]string{}, Value: new(values[row])}, []string{}
