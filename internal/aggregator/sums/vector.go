@@ -95,11 +95,29 @@ func (v *Vector) IsRangeZero(first, count int) bool {
 	return true
 }
 
-// AppendOccupiedLanes appends those of lanes, which have width indexes each, in which any measure is not zero.
-func (v *Vector) AppendOccupiedLanes(occupied []int, lanes Bitmap, width int) []int {
-	first := v.Sums[v.measures[0]]
+// HasSums reports whether a measure that columns lists for column is not zero in the lane that starts at firstIndex.
+// The others are undefined, and differ between the sources of the sums.
+func (v *Vector) HasSums(firstIndex int, columns *ColumnList, column Column) bool {
+	index, listed := firstIndex+columns.GetIndex(column), columns.measures[column]
+	for _, measure := range v.measures {
+		if v.Sums[measure][index] != 0 && listed.Has(measure) {
+			return true
+		}
+	}
+	return false
+}
+
+// AppendOccupiedLanes appends those of lanes in which HasSums holds for any of columns.
+func (v *Vector) AppendOccupiedLanes(occupied []int, lanes Bitmap, columns *ColumnList) []int {
+	if len(columns.columns) == 0 {
+		return occupied
+	}
 	for lane := range lanes.IterateStores {
-		if width > 0 && first[lane*width] != 0 || !v.IsRangeZero(lane*width, width) {
+		first := lane * columns.Width
+		hasSums := func(column Column) bool { return v.HasSums(first, columns, column) }
+		// Most lanes have sums in the first column, or none at all.
+		if hasSums(columns.columns[0]) ||
+			!v.IsRangeZero(first, columns.Width) && slices.ContainsFunc(columns.columns, hasSums) {
 			occupied = append(occupied, lane)
 		}
 	}

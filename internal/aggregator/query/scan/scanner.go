@@ -259,7 +259,7 @@ func (s *Scanner) addSide(destination sideIndex) {
 	if !s.needsSide(destination) {
 		return
 	}
-	s.occupied = s.vector.AppendOccupiedLanes(s.occupied[:0], s.lanes.read, s.columns.Width)
+	s.occupied = s.vector.AppendOccupiedLanes(s.occupied[:0], s.lanes.read, s.columns)
 	for index := range s.writers {
 		s.writers[index].addSide(s.vector, s.occupied, destination)
 	}

@@ -250,7 +250,7 @@ func (w *tableWriter) addUndated(vector *sums.Vector, side sideIndex) {
 		for lane := range w.lanes.read.IterateStores {
 			index := lane*w.columns.Width + w.columns.GetIndex(target.column)
 			switch {
-			case vector.IsZero(index):
+			case !vector.HasSums(lane*w.columns.Width, w.columns, target.column):
 				continue
 			case p.isHourly:
 				w.addToEachHour(vector, index, target, side)
