@@ -10,7 +10,7 @@ import (
 )
 
 // A version also lists a closed day as withheld, for each of these causes.
-func TestIdleReleaseAfterATakeoverWithholdsASaleOfAClosedAndListedDay(t *testing.T) {
+func TestIdleReleaseAfterALossWithholdsASaleOfAClosedAndListedDay(t *testing.T) {
 	const lateTime = 23*time.Hour + 50*time.Minute
 	for name, listDay := range map[string]func(s *laneStore){
 		"refund of a late sale": func(s *laneStore) {
@@ -45,7 +45,7 @@ func TestIdleReleaseAfterATakeoverWithholdsASaleOfAClosedAndListedDay(t *testing
 					t.Fatalf("withholding is %v, expected day 0", s.central.Summary.Withholding)
 				}
 				for index := range takeoverCount {
-					s.takeOverAt(oneDay + time.Duration(80+index)*time.Minute)
+					s.recoverAt(oneDay + time.Duration(80+index)*time.Minute)
 				}
 				s.reportUntil(oneDay+150*time.Minute, s.a, s.b)
 				if name != "refund of a late sale" {
@@ -73,7 +73,7 @@ func TestIdleReleaseAfterANightTakeoverCompletesADayWithoutAReservedHour(t *test
 			}
 			s.reportUntil(takeoverTime, s.a, s.b)
 			s.syncAsNewProcess()
-			s.takeOverAt(takeoverTime + time.Minute)
+			s.recoverAt(takeoverTime + time.Minute)
 			s.reportUntil(4*oneDay, s.a, s.b)
 			s.syncAsNewProcess()
 			s.requireCentralFootfall(int64(4 * hourCount))

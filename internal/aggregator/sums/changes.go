@@ -15,11 +15,12 @@ import (
 // the older cells of the slots that have entered or left it, plus the logged changes of the cells in its newer slots.
 // A store whose changes are not logged, or that only one snapshot includes, is subtracted and added as a whole.
 
-// maxChangeEntries bounds the columns in the rows of one result, and so its time to about half a second.
-const maxChangeEntries = 4 << 20
+// maxReadEntries bounds the columns of the rows that one result reads, and so its time to about a second. The write
+// path bounds the logged ones.
+const maxReadEntries = 4 << 20
 
 var (
-	errOtherColumns   = errors.New("the snapshots of sums differ in more than added stores and products")
+	errOtherSchema    = errors.New("the schemas of the snapshots give the same cells other sums")
 	errTooManyChanges = errors.New("the snapshots of sums differ in too many cells")
 )
 
@@ -81,15 +82,15 @@ type changeFinder struct {
 	older   pairedState
 	newer   pairedState
 	// kept has the stores that both states include, and whose changes are in log.
-	kept Bitmap
-	log  []*changeLog
+	kept         Bitmap
+	log          []*changeLog
+	changedHours map[cell.Day]Bitmap
 	// offsetIndex is the position in scope.Offsets of sources, and of the comparisons of both states, which cover days.
 	offsetIndex int
 	sources     []SourceID
 	days        cell.DayRange
 	// changedWeeks has the kept stores with a changed pair, by the first day of its week.
 	changedWeeks map[cell.Day]Bitmap
-	entryCount   int
 	// err is the first failure.
 	err    error
 	reader *Reader
@@ -104,15 +105,17 @@ type pairedState struct {
 }
 
 // FindChanges returns the sums of newer minus those of older, in scope. classes has the class of each store of newer.
-// The result is valid only if the schema of newer differs in nothing but added stores and products.
+// If a product has moved to another department, the columns of the departments are undefined.
 func FindChanges(older, newer State, scope *Scope, classes []int32) (*Changes, error) {
-	if len(newer.Schema.Stores) < len(older.Schema.Stores) || !newer.Schema.Columns.keepsNumbers(older.Schema.Columns) {
-		return nil, errOtherColumns
+	changedHours, isComplete := newer.listChangedHours(older.Snapshot, scope.Offsets[0].Days)
+	if !isComplete || len(newer.Schema.Stores) < len(older.Schema.Stores) ||
+		!newer.Schema.Columns.keepsNumbers(older.Schema.Columns) {
+		return nil, errOtherSchema
 	}
 	f := &changeFinder{
 		scope: scope, classes: classes, older: pairedState{State: older, stores: older.ListStores()},
 		newer: pairedState{State: newer, stores: newer.ListStores()}, reader: NewReader(func() error { return nil }),
-		Changes: changesPool.Get().(*Changes),
+		changedHours: changedHours, Changes: changesPool.Get().(*Changes),
 	}
 	defer f.reader.Close()
 	if length := SlotCount * newer.Schema.Columns.listAll().Width; len(f.vector.Sums[0]) != length {
@@ -144,7 +147,7 @@ func (f *changeFinder) readLog() {
 			continue
 		}
 		if f.older.Schema.Columns.Fingerprint != f.newer.Schema.Columns.Fingerprint { // Cells may have changed columns.
-			f.err = errOtherColumns
+			f.err = errOtherSchema
 		}
 		for store := range f.kept.IterateStores {
 			if f.older.getVersion(store) != f.newer.getVersion(store) {
@@ -214,7 +217,7 @@ func (f *changeFinder) findOffsetChanges(offset cell.Day) {
 			f.appendCellChange(&entry.changes[index])
 		}
 	}
-	for day, stores := range f.newer.comparison.listChangedPairs(f.older.comparison, f.days) {
+	for day, stores := range f.newer.comparison.listChangedPairs(f.older.comparison, f.days, f.changedHours) {
 		f.appendChangedPairs(day, stores.setIntersection(stores, f.kept))
 	}
 	f.appendWholeStores(&f.older, -1)
@@ -230,13 +233,6 @@ func (f *changeFinder) noteStore(store int, laterDay cell.Day) {
 		f.offsetIndex > 0 && laterDay >= f.scope.FirstRecentDay && closed != nil && *closed < laterDay
 }
 
-func (f *changeFinder) appendChange(change Change) {
-	f.Rows, f.entryCount = append(f.Rows, change), f.entryCount+len(change.Row)
-	if f.entryCount > maxChangeEntries {
-		f.err = errTooManyChanges
-	}
-}
-
 func (f *changeFinder) appendCellChange(c *cellChange) {
 	for _, shift := range slices.Compact([]cell.Day{0, f.newer.comparison.Offset}) {
 		day := c.day + shift
@@ -247,7 +243,7 @@ func (f *changeFinder) appendCellChange(c *cellChange) {
 		pair := f.newer.comparison.getPair(day, c.store)
 		for _, id := range f.sources {
 			if id.getShift() == shift && !id.IsWeekly && pair.selectSlots(id.Kind).Has(c.slot) {
-				f.appendChange(Change{id, f.classes[c.store], day, c.slot, false, 1, c.RowChange})
+				f.Rows = append(f.Rows, Change{id, f.classes[c.store], day, c.slot, false, 1, c.RowChange})
 			}
 		}
 	}
@@ -405,6 +401,9 @@ func (f *changeFinder) appendLane(change Change, slot, width int) {
 	}
 	if len(f.entries) > start {
 		change.Slot, change.Row = slot, f.entries[start:]
-		f.appendChange(change)
+		f.Rows = append(f.Rows, change)
+	}
+	if len(f.entries) > maxReadEntries {
+		f.err = errTooManyChanges
 	}
 }
