@@ -89,10 +89,14 @@ func (r *batchRun) addTimesOfSums(input *tagInput, p *scan.Plan, now coverage.Ch
 	const marginDays = 2
 	retentionDays := cell.Day(r.revision.Catalog.HourlyRetentionDays)
 	lastExpiredDay := cell.GetDay(time.Unix(now.GetLatest(), 0).UTC()) - retentionDays + marginDays
-	mayExpire := func(days cell.DayRange) bool {
-		return days.Overlaps(cell.DayRange{First: lastExpiredDay - 3*marginDays, Last: lastExpiredDay})
-	}
-	if retentionDays > 0 && slices.ContainsFunc(p.Ranges, mayExpire) {
-		input.addWord(uint64(now.GetLatest() / cell.SecondsPerHour))
+	for _, days := range p.Ranges {
+		switch {
+		case retentionDays == 0 || days.First > lastExpiredDay:
+			input.addWord(0)
+		case days.Last < lastExpiredDay-3*marginDays:
+			input.addWord(1)
+		default:
+			input.addWord(uint64(now.GetLatest() / cell.SecondsPerHour))
+		}
 	}
 }

@@ -75,3 +75,22 @@ func TestTagFollowsOnlyTheAnswerOfALimitedToken(t *testing.T) {
 	}
 	assertEqual(t, isUnchangedAt("07 11:20"), false) // The store is behind.
 }
+
+// A dark store's open day is compared by hour only while the earlier day is within the retention.
+func TestTagChangesOnceTheEarlierRangeHasLeftTheRetention(t *testing.T) {
+	c, _ := newLoadedCluster(t, 5)
+	c.publish(1, buildSummary(t, "2027-01-07T10:00:00Z"), nil)
+	queries := []model.Query{{
+		From: "2027-01-07", To: "2027-01-07", Measures: salesOnly, CompareDays: 364,
+		Filter: model.Filter{Store: []string{"S1"}},
+	}}
+	getTag := func(dayCount int) uint64 {
+		c.now = parseJanuaryTime(t, "07 10:05").AddDate(0, 0, dayCount)
+		batch, err := c.nodes[0].ExecuteBatch(t.Context(), c.nodes[0].admitRequest(), queries, 0)
+		assertEqual(t, err, nil)
+		return batch.Tag
+	}
+	assertEqual(t, getTag(10), getTag(20))
+	assertEqual(t, getTag(20) != getTag(60), true)
+	assertEqual(t, getTag(60), getTag(70))
+}
