@@ -91,7 +91,8 @@ func generatePage(random *rand.Rand, chain *catalog, today int) queryBatch {
 	hours.From, hours.GroupBy, hours.StoresOf = hours.To, []string{"store", "hour_of_day"}, new(rankingIndex)
 	page := queryBatch{Queries: []query{allStoresIndex: stores, rankingIndex: ranking, hours}}
 	for _, groupBy := range pagePanels {
-		if scope.GroupBy = groupBy; !scope.isHourly() || dayCount <= 7 {
+		scope.GroupBy = groupBy
+		if !scope.isHourly() || dayCount <= 7 {
 			page.Queries = append(page.Queries, scope)
 		}
 	}
