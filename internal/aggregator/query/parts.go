@@ -22,8 +22,8 @@ type readerPart struct {
 // each group of queries.
 func (c *Coordinator) newReaderParts() []readerPart {
 	stores := image.New(image.Options{
-		GetTime: c.getTime, ListPresets: layout.ListPresetComparisons,
-		OnFailure: func(err error) { c.logger.Debug("owners serve the lists of stores", "error", err) },
+		GetTime: c.getTime, GetChainTime: c.readMaintenanceTime, ListPresets: layout.ListPresetComparisons,
+		OnFailure: func(err error) { c.logger.Warn("cannot load the store image", "error", err) },
 	})
 	return []readerPart{
 		{c.newCohortPart(), func(view any) scan.ReaderSums { return (*scan.CohortSums)(view.(*cohort.View)) }},
