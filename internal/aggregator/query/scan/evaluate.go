@@ -165,7 +165,7 @@ func (e *evaluator) boundSum(results intervals, m *measure, s sideIndex) {
 // side without cells, unless that is certainly 0, and the bounds that a doubt could falsify.
 func (e *evaluator) removeUncertainValues(results intervals, m *measure, s side) {
 	mayLoseBounds := e.Spec.HasBounds && !m.describesFolding() && e.table.hasDoubts()
-	sales := e.getOwn(measures.Sales, s.getIndex())
+	mayBeUnbounded, sales := mayLoseBounds && e.table.mayBeUnbounded(), e.getOwn(measures.Sales, s.getIndex())
 	for index := range sales {
 		isEmpty := sales[index] == 0 && e.isEmpty(index, m, s.getIndex())
 		if isEmpty {
@@ -179,7 +179,8 @@ func (e *evaluator) removeUncertainValues(results intervals, m *measure, s side)
 			}
 		}
 		switch {
-		case !mayLoseBounds || !e.needsBounds && !isEmpty || !e.hasFalseBounds(index, m, s):
+		case !mayLoseBounds || !e.needsBounds && !isEmpty:
+		case !e.hasUnknownAmounts(index, s) && (!mayBeUnbounded || !e.isUnbounded(index, m, s)):
 		case isEmpty:
 			results.setRow(index, nullInterval)
 		default:

@@ -27,8 +27,12 @@ type evaluator struct {
 	// sides is indexed by measure. knownSides has a bit for each of its valid elements.
 	sides      [][sideCount]intervals
 	knownSides [measures.MaxCount]uint16
-	// testedSides and unknownSides cache hasUnknownAmounts, as bit sets of sides by row.
-	testedSides, unknownSides [maxBlockRows]uint16
+	// unknownSides has, by row, a bit for each side of which hasUnknownAmounts is true, among testedSides.
+	unknownSides [maxBlockRows]uint16
+	testedSides  uint16
+	// rowFlags has, by row, the results of Table.hasFlag for the bits in testedFlags. See findFlags.
+	rowFlags    [maxBlockRows]uint16
+	testedFlags uint16
 	// isFolded holds, by row, productGroup.isFolded.
 	isFolded [maxBlockRows]bool
 	// column holds the bounds of lastColumn, unless its measure is nil. columnBuffer is its memory, if it needs any.
@@ -63,7 +67,8 @@ func (e *evaluator) startBlock(t *Table, rows []row) {
 		e.sides = make([][sideCount]intervals, len(e.measures.list))
 	}
 	clear(e.knownSides[:])
-	clear(e.testedSides[:len(rows)])
+	e.testedSides, e.testedFlags = 0, 0
+	clear(e.rowFlags[:len(rows)])
 	clear(e.unknownSides[:len(rows)])
 	e.memory.Reset()
 	e.columnBuffer = e.allocateIntervals()

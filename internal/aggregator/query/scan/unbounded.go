@@ -170,25 +170,65 @@ func (t *Table) hasUnallocatedReplay() bool {
 // unverified. Those can have any size and, as coupons and voids, either sign.
 func (e *evaluator) hasUnknownAmounts(index int, s side) bool {
 	bit := uint16(1) << s.getIndex()
-	if e.testedSides[index]&bit == 0 {
-		e.testedSides[index] |= bit
-		t, r, rangeIndex := e.table, &e.rows[index], s.getRangeIndex()
-		// Of the days that have not arrived in full, a comparison keeps the open ones, and a total one the silent ones too.
-		keepsMissingDays := s.statistic == statisticValue || e.getPairCounts(s.comparison, sums.OpenHours)[index] > 0
-		if t.hasFlag(r, layout.FlagUnverified, rangeIndex) ||
-			keepsMissingDays && t.hasFlag(r, layout.FlagMissing, rangeIndex) ||
-			s.statistic >= statisticCurrentTotal && t.hasFlag(r, layout.FlagSilent, rangeIndex) {
-			e.unknownSides[index] |= bit
-		}
+	if e.testedSides&bit == 0 {
+		e.findUnknownAmounts(s)
 	}
 	return e.unknownSides[index]&bit != 0
 }
 
-// hasFalseBounds reports whether a doubt could falsify the bounds of an accumulated measure of a row.
-func (e *evaluator) hasFalseBounds(index int, m *measure, s side) bool {
-	t, isCompared := e.table, s.statistic != statisticValue
-	mayBeUnbounded := t.getCaveats() != nil || t.findFlaggedDays(layout.FlagUnallocatedReplay) != nil
-	return e.hasUnknownAmounts(index, s) || mayBeUnbounded && t.isUnbounded(figure{
+func (e *evaluator) findUnknownAmounts(s side) {
+	bit, rangeIndex := uint16(1)<<s.getIndex(), s.getRangeIndex()
+	e.testedSides |= bit
+	// Of the days that have not arrived in full, a comparison keeps the open ones, and a total one the silent ones too.
+	always, ifOpen := e.findFlags(layout.FlagUnverified, rangeIndex), uint16(0)
+	if s.statistic >= statisticCurrentTotal {
+		always |= e.findFlags(layout.FlagSilent, rangeIndex)
+	}
+	var openHours []int64
+	if s.statistic == statisticValue {
+		always |= e.findFlags(layout.FlagMissing, rangeIndex)
+	} else {
+		openHours = e.getPairCounts(s.comparison, sums.OpenHours)
+	}
+	if !isZero(openHours) {
+		ifOpen = e.findFlags(layout.FlagMissing, rangeIndex)
+	}
+	for index, flags := range e.rowFlags[:len(e.rows)] {
+		if flags&always != 0 || flags&ifOpen != 0 && openHours[index] > 0 {
+			e.unknownSides[index] |= bit
+		}
+	}
+}
+
+// findFlags returns the bit of rowFlags that says whether a row has flag in an element of Scope.Ranges.
+func (e *evaluator) findFlags(flag layout.DayFlag, rangeIndex int) uint16 {
+	bit := uint16(1) << (int(flag)*(1+maxComparisons) + rangeIndex)
+	if e.testedFlags&bit != 0 || e.table.findFlaggedDays(flag) == nil {
+		return bit
+	}
+	e.testedFlags |= bit
+	hasFlag := false
+	for index := range e.rows {
+		r := &e.rows[index]
+		if index == 0 || r.record != e.rows[index-1].record { // The rows of a record differ only in their product.
+			hasFlag = e.table.hasFlag(r, flag, rangeIndex)
+		}
+		if hasFlag {
+			e.rowFlags[index] |= bit
+		}
+	}
+	return bit
+}
+
+// mayBeUnbounded is false if isUnbounded is for every figure.
+func (t *Table) mayBeUnbounded() bool {
+	return t.getCaveats() != nil || t.findFlaggedDays(layout.FlagUnallocatedReplay) != nil
+}
+
+// isUnbounded is that of Table for an accumulated measure of a row.
+func (e *evaluator) isUnbounded(index int, m *measure, s side) bool {
+	isCompared := s.statistic != statisticValue
+	return e.table.isUnbounded(figure{
 		row: &e.rows[index], rangeIndex: s.getRangeIndex(), isRefund: m.Source.IsRefund(),
 		isFootfall: m.Grain == measures.GrainBasket && !e.isCategory(index),
 		isCompared: isCompared, isCutByHour: isCompared && e.mayBeCutByHour(index, s),
