@@ -88,4 +88,7 @@ The cost falls on a store with lanes and no standby. After a lost disk it needs 
 A refused direct void that no release has listed is lost with the disk, and totals without `transaction_count` do not show it.
 A direct post that fails on a disk which returns errors can reach neither disk, and then has no flag.
 
-One `store-failover` run of 200 faults posted one sale late. Both relays had been rolled back and were replaying 170,000 lines while the run's last phase advanced ten hours in 2.5 s. No takeover was involved.
+Two `store-failover` runs of 200 faults each posted one or two sales late. They were late uploads at a relay that had lost its disk, and waited behind its replay of over 100,000 lines: seconds, which are hours of the simulated clock.
+A day closes although a lane is missing. Extending the late window for such a lane would end that; I did not try it.
+
+With 551,100 sales in batches of 5,000 on a loaded machine, a pair accepted 48,000 and 54,000 a second, and a single gateway 53,000. Fifteen seconds later the active gateway had 67 and 77 MB resident, a single one 57 and 65, and the standby 41.
