@@ -44,7 +44,7 @@ type StoreHealth struct {
 	IsConnected bool     `json:"connected"`
 	// LastContact is the minute of the gateway's last heartbeat.
 	LastContact time.Time `json:"last_contact,omitzero"`
-	// Version is the newest on a responding replica. Unlike a query's, it passes no read barrier.
+	// Version is the newest on a responding replica. Unlike a query's, no majority has confirmed it.
 	Version         uint64           `json:"version"`
 	ReleasedThrough time.Time        `json:"released_through,omitzero"`
 	ChainRevision   uint64           `json:"chain_revision"`

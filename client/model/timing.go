@@ -9,7 +9,7 @@ import (
 type Timing struct {
 	// Queue is the wait for CPU.
 	Queue time.Duration
-	// Barrier is the wait for the read barrier, on the slowest node.
+	// Barrier is the wait for the confirmation that the node is current.
 	Barrier time.Duration
 	// Scan is the rest of the execution: planning, scanning, sub-queries and merging.
 	Scan time.Duration

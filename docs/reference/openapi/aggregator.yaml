@@ -164,7 +164,7 @@ paths:
           description: The results.
           headers: {ETag: {schema: {type: string}}, Server-Timing: {$ref: "#/components/headers/ServerTiming"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
-        "304": {description: "After a read barrier, the reply that had the ETag still holds."}
+        "304": {description: "At confirmed cuts, the reply that had the ETag still holds."}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
@@ -416,7 +416,7 @@ paths:
   /v1/replica/totals:
     get:
       operationId: getReplicaTotals
-      summary: Sum this node's own copy of each store, without a read barrier
+      summary: Sum this node's own copy of each store, without asking the other replicas
       responses:
         "200": {description: One entry per store that the node holds., content: {application/json: {schema: {$ref: "#/components/schemas/ReplicaTotals"}}}}
         "401": {$ref: "#/components/responses/Error"}
@@ -1113,7 +1113,7 @@ components:
           items: {type: string, enum: [unavailable, restored, never_connected, disconnected, behind, revoked, gaps, unfinished, certificate, one_copy]}
         connected: {type: boolean}
         last_contact: {type: string, format: date-time, description: The minute of the last heartbeat.}
-        version: {type: integer, description: The newest on a responding replica. It passes no read barrier.}
+        version: {type: integer, description: The newest on a responding replica. No majority has confirmed it.}
         released_through: {type: string, format: date-time}
         chain_revision: {type: integer}
         software: {type: string}

@@ -23,7 +23,7 @@ func (b *Budget) getDemand() share.Demand {
 }
 
 // CanStartIngest reports whether a push or a handshake of class may start. Work that has started is never delayed for
-// its share, since read barriers and other replicas can be waiting for it.
+// its share, since cuts and other replicas can be waiting for it.
 func (b *Budget) CanStartIngest(class share.Class) bool {
 	demand := b.getDemand()
 	b.mutex.Lock()

@@ -173,7 +173,7 @@ func (r *Reservation) acquireInOrder(ctx context.Context, class Class, orderTime
 	if isAcquired {
 		if class == Interactive && !cores.HasSpareProcessors() {
 			// The holders occupy all processors, so the other requests would wait in the runtime's queue, where no backlog is
-			// seen and the read barrier waits behind them. This lets them reach the permits' queue first.
+			// seen and the round of probes waits behind them. This lets them reach the permits' queue first.
 			// See journal/decisions/hedge-collapse.md.
 			runtime.Gosched()
 			permit.start = time.Now()

@@ -166,7 +166,7 @@ func checkPermission(principal *access.Principal, route route) error {
 }
 
 // isQueryRoute reports whether route answers only through executeInScope, which awaits the confirmation. Its round trip
-// then overlaps that of the read barrier.
+// then overlaps that of the query's probe.
 func isQueryRoute(route route) bool {
 	patterns := []string{"POST /v1/query", "POST /v1/batch", "POST /v1/export", basicAuthPattern}
 	return slices.Contains(patterns, route.pattern)

@@ -29,7 +29,7 @@ func (h *handler) serveChanges(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	// A node learns of a revocation or a narrower scope no later than in its read barrier.
+	// A node learns of a revocation or a narrower scope no later than in its round of probes.
 	if revision := c.GetScope().Catalog.Revision; revision != page.Revision || revision != h.Node.GetCatalog().Revision {
 		return refusal.New(refusal.Unavailable, "chain revision %d was replaced during the request; retry", revision)
 	}

@@ -192,7 +192,7 @@ func listHeldShards(nodeID string, catalog *chain.Catalog) (shards []chain.Shard
 	return shards
 }
 
-// listHeldSnapshots returns the node's own snapshots, without a read barrier, and a catalog that has all their stores.
+// listHeldSnapshots returns the node's own unconfirmed snapshots, and a catalog that has all their stores.
 func listHeldSnapshots(node Node) (snapshots []*storage.ShardSnapshot, catalog *chain.Catalog) {
 	catalog = node.GetCatalog()
 	for _, shard := range listHeldShards(node.GetID(), catalog) {
