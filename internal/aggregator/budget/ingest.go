@@ -23,7 +23,7 @@ func (b *Budget) getDemand() share.Demand {
 }
 
 // CanStartIngest reports whether a push or a handshake of class may start. Work that has started is never delayed for
-// its share, since read barriers and other replicas can be waiting for it.
+// its share, since cuts and other replicas can be waiting for it.
 func (b *Budget) CanStartIngest(class share.Class) bool {
 	demand := b.getDemand()
 	b.mutex.Lock()
@@ -120,6 +120,14 @@ func (b *Budget) acquireIngestPermit(class share.Class, lead time.Duration) (rel
 func (b *Budget) SetLiveDemand(hasLivePushes, hasLiveBurst bool) {
 	b.hasLivePushes.Store(hasLivePushes)
 	b.hasLiveBurst.Store(hasLiveBurst)
+}
+
+// IsBusy reports whether interactive requests wait for the cores, or just have.
+func (b *Budget) IsBusy() bool {
+	demand := b.getDemand()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.ledger.IsOutranked(share.Live, time.Since(b.startTime), demand)
 }
 
 // IsAtPeak reports whether requests compete with a live burst. Work that no request and no connected store needs then

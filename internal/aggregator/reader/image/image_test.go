@@ -2,6 +2,7 @@ package image
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"sync"
@@ -60,7 +61,6 @@ func TestReadsEqualThoseOfTheReplica(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, seed, [...]int{9, 62, 70}[seed%3])
-			f.image.options.GetTime = func() time.Time { return f.today.Time().Add(6 * time.Hour) }
 			f.loadHistory()
 			var pins []pinnedCut
 			servedCount, readCount := 0, 0
@@ -125,7 +125,6 @@ func TestNextDayIsLoadedBeforeItStarts(t *testing.T) {
 	f := newFixture(t, 2, 30)
 	f.loadHistory()
 	for range 3 {
-		f.image.options.GetTime = func() time.Time { return (f.today + 1).Time().Add(-time.Hour) }
 		f.maintain()
 		f.today++
 		f.releaseHours(func() { f.requirePresets(30) })
@@ -219,5 +218,19 @@ func TestFirstLoadDecidesReadiness(t *testing.T) {
 	f.seal(false)
 	if !f.image.IsLoaded() {
 		t.Error("the image is not loaded after a load, and a frame without a section")
+	}
+}
+
+func TestFailingLoadsAreReportedOnceAndEndTheWait(t *testing.T) {
+	f := newFixture(t, 8, 3)
+	f.seal(false)
+	var failures []error
+	f.image.options.OnFailure = func(err error) { failures = append(failures, err) }
+	f.duringLoad = func() error { return errLoadFailed }
+	for range 3 * maxBlockingFailures {
+		f.maintain()
+	}
+	if len(failures) != 1 || !errors.Is(failures[0], errLoadFailed) || !f.image.IsLoaded() {
+		t.Errorf("the failures are %v and IsLoaded is %t, expected one and true", failures, f.image.IsLoaded())
 	}
 }
