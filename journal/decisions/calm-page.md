@@ -23,7 +23,7 @@ The Sales card has 2 numbers in place of 5. On a phone, the first figure is 259 
 | Rejected, by reasoning | Why |
 |---|---|
 | No sign without bounds, ever | A region with a third of its stores offline would look final. |
-| Weigh the doubtful stores by their sales | The page has no sales by store unless that board is open, and an offline store's are unknown. So store-days count equally, against 1% in place of 2%. |
+| Ask for the doubtful stores' own sizes | That request changes with each outage. One for the 200 largest stores serves every view of a tab, and any other store has at most 0.5% of the sales. |
 | Compare folded sales with the table's total, 0.5% here | That removes the 20 signs, but a small department can be wholly folded until its day closes. |
 | A `_sound` figure in the card | It is another number than the one that the tills will report. |
 
@@ -32,8 +32,7 @@ The Sales card has 2 numbers in place of 5. On a phone, the first figure is 259 
 - The first rule counted a store with resent sales as in doubt on every day, because the reply does not date them. One store of 12 then left 89 ≈ and 19 ≥. Those sales are in the totals and the folded row, and comparisons omit their day, so the rule for folding covers them.
 - The first rule treated every change beside an open day as fair. An older test has a store whose earlier side is 224 with a bound of 344. So a change keeps its sign if that side is over a tenth wide, and in a store's row over fewer than 7 days.
 - The days in the share first ended on the latest day with data. If every store had stopped at midnight, no day was in doubt. They now end today.
-
-A store of ten times the mean size can lack a tenth of a total without a sign on it. The banner names it, and its own row has the sign.
+- Store-days first counted equally, since the page had no sales by store. A tester's review showed that a web shop with half of the sales could miss a day of a week without a sign on the total, in any chain from 15 stores. Large stores now count by their sales. The page requests those once an hour, only if the count alone would remove a sign, and keeps the sign until they arrive. The storm benchmark does not send that request.
 
 ## The demo's last year
 

@@ -5,6 +5,10 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/storesum/storesum/internal/chain/chainfile"
+	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
 func TestDashboardMarksOnlyMaterialDoubt(t *testing.T) {
@@ -31,6 +35,45 @@ func TestDashboardMarksOnlyMaterialDoubt(t *testing.T) {
 	}
 	requireNoError(t, c.SetAggregatorClock(t.Context(), now))
 	runAtBothWidths("outage", checkOutageMarksItsRows)
+}
+
+// Each of the two ranges has 1 of its 104 store-days in doubt: that of A, which is 0.04% of the sales, or that of WEB,
+// which is 3.7%.
+func TestDashboardWeighsDoubtByStoreSize(t *testing.T) {
+	t.Parallel()
+	var stores []chainfile.FileStore
+	for _, id := range []string{"A", "B", "C", "WEB"} {
+		stores = append(stores, chainfile.FileStore{ID: id, Region: "north", TimeZone: "UTC"})
+	}
+	now := getInstant(28, 8, 30)
+	cluster := clustertest.Start(t, localcluster.Options{
+		Chain: buildDashboardChain(stores...), AggregatorCount: 1, ManualClock: getInstant(1, 0, 0), AggregatorClock: now,
+	})
+	for _, gateway := range cluster.Gateways {
+		lastDay, priceCents, end := 27, int64(100), now
+		if gateway.ID == "WEB" {
+			lastDay, priceCents, end = 26, 9700, getInstant(27, 8, 30)
+		}
+		for day := 1; day <= lastDay; day++ {
+			sales := buildSales(getInstant(day, 9, 0), 20, "milk", priceCents)
+			recordHour(t, gateway, sales)
+			if day == 1 && gateway.ID != "A" {
+				releaseThrough(t, gateway, getInstant(2, 0, 30))
+				verifyFirstDay(t, gateway, "2027-01-01", sales)
+			}
+		}
+		releaseThrough(t, gateway, end)
+	}
+	p := openPage(t)
+	p.signIn(cluster)
+	p.openPage("from=2027-01-01&to=2027-01-26&compare=none")
+	p.waitForText("#coverage", "Not yet checked against till totals: A")
+	p.waitForMatch("#total-sales", `^Sales 52,000.00$`)
+	// The tab keeps the weights that it has just used, so the next sign does not merely await them.
+	p.runScript(`history.pushState(null, '', '?from=2027-01-02&to=2027-01-27&compare=none');
+		dispatchEvent(new PopStateEvent('popstate'))`)
+	p.waitForText("#coverage", "1 store behind")
+	p.waitForText("#total-sales", "≈ 50,060")
 }
 
 func (p *page) waitForMatch(selector, pattern string) {
@@ -102,7 +145,7 @@ func checkDoubtThreshold(p *page) {
 		};
 		const totals = { total: {} };
 		const catalog = { latestDay: '2027-01-23', ranges: { today: days(24, 24) } };
-		flagMinorDoubts({ results: { totals }, batchStores }, scope, catalog);
+		flagMinorDoubts({ results: { totals }, batchStores }, scope, catalog, () => 1);
 		return Boolean(totals.total.has_minor_value_doubt);
 	})`
 	const behindToday = `{ states: ['behind'], missingFrom: '2027-01-24T09' }`

@@ -27,7 +27,7 @@ import { isKeyboardCaptured } from './input.js';
 import { Leaderboard } from './leaderboard.js';
 import { LiftPanel } from './lift.js';
 import { addListsAsGroups, ListMenu, LostListsAlert, useStoreLists } from './lists.js';
-import { flagMinorDoubts } from './materiality.js';
+import { buildWeightQuery, computeStoreWeights, flagMinorDoubts } from './materiality.js';
 import { MEASURES, setCurrency } from './measures.js';
 import { unpackBatch } from './packed.js';
 import { buildQueries, encodeBatch, getPanelScope } from './queries.js';
@@ -43,6 +43,8 @@ import { mayLackChosenSales, WholeWeeksOffer } from './weeks.js';
 const REFRESH_INTERVAL_MS = 5000;
 // The catalog is revalidated for its dates, which the preset ranges follow.
 const CATALOG_INTERVAL_MS = 60_000;
+const WEIGHT_INTERVAL_MS = 3_600_000;
+const BATCH_PATH = 'v1/batch?format=packed';
 
 /** @returns {[View, UpdateView]} */
 function useView() {
@@ -152,6 +154,24 @@ function Panels(props) {
     <${HeatMapPanel} ...${props} />`;
 }
 
+/** @type {(text: string) => BatchReply} */
+const parseBatch = (text) => unpackBatch(JSON.parse(text));
+
+/**
+ * Returns the result of computeStoreWeights, or null until it has loaded.
+ * @type {(catalog: Catalog, isNeeded: boolean, isLive: boolean) => Map<string | null, number> | null}
+ */
+function useStoreWeights(catalog, isNeeded, isLive) {
+  const queries = { weights: buildWeightQuery(catalog) };
+  const [path, intervalMs] = [isNeeded ? BATCH_PATH : '', isLive ? WEIGHT_INTERVAL_MS : 0];
+  const { data } = useResource(path, encodeBatch(queries, catalog), intervalMs, checkBatch, parseBatch);
+  return useMemo(() => {
+    if (!data) return null;
+    const { results, batchStores } = decodeBatch(data, queries, catalog);
+    return results.weights.error ? null : computeStoreWeights(results.weights, batchStores);
+  }, [data]);
+}
+
 /**
  * Loads the batch of scope. While it loads or no server responds, answer is the previous one, together with the
  * scope that it answers.
@@ -161,25 +181,34 @@ function Panels(props) {
 function useAnswer(scope, catalog) {
   const [problemStoreIDs, setProblemStoreIDs] = useState(/** @type {string[]} */ ([]));
   const queries = useMemo(() => buildQueries(scope, catalog, problemStoreIDs), [scope, problemStoreIDs]);
-  const path = checkRange(scope) || scope.invalidParameters.length > 0 ? '' : 'v1/batch?format=packed';
+  const path = checkRange(scope) || scope.invalidParameters.length > 0 ? '' : BATCH_PATH;
   /** @type {ReturnType<typeof useResource<BatchReply>>} */
   const resource = useResource(
     path,
     encodeBatch(queries, catalog),
     scope.options.live === 'on' ? REFRESH_INTERVAL_MS : 0,
     checkBatch,
-    (text) => unpackBatch(JSON.parse(text)),
+    parseBatch,
   );
   const reply = resource.data;
+  const [needsWeights, setNeedsWeights] = useState(false);
+  const weights = useStoreWeights(catalog, needsWeights, scope.options.live === 'on');
   const batch = useMemo(() => {
     if (!reply) return null;
     const decoded = decodeBatch(reply, queries, catalog);
     const isSelected = compileFilter(scope.filter, LOCATIONS);
     const stores = decoded.batchStores.filter((entry) => isSelected(entry.store) && isExpected(entry, scope));
-    if (!scope.showsDetails) flagMinorDoubts(decoded, scope, catalog);
-    return { ...decoded, stores };
-  }, [reply, catalog, scope.showsDetails]);
+    let usesWeights = false;
+    /** @param {Store} store A figure keeps its sign until the weights have loaded. */
+    function getWeight({ id }) {
+      usesWeights = true;
+      return weights ? (weights.get(id) ?? 1) : Number.POSITIVE_INFINITY;
+    }
+    if (!scope.showsDetails) flagMinorDoubts(decoded, scope, catalog, getWeight);
+    return { ...decoded, stores, usesWeights };
+  }, [reply, catalog, scope.showsDetails, weights]);
   useLayoutEffect(() => {
+    if (batch?.usesWeights) setNeedsWeights(true);
     if (batch) setProblemStoreIDs(batch.stores.filter(hasProblem).map(({ store }) => store.id));
     // The aggregator may be on the minority side of a partition.
     if (reply?.coverage.unavailable.length && !checkBatch(reply)) rotateAggregators();

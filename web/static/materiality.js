@@ -2,19 +2,52 @@
 // have a sign. The banner says that once, and this module finds the rows for which the banner is enough.
 
 import { compileFilter, isTradingDuring, LOCATIONS, listMemberIDs } from './catalog.js';
-import { isExpected } from './coverage.js';
-import { countDays, shiftRange } from './dates.js';
+import { isExpected, selectStores } from './coverage.js';
+import { addDays, countDays, shiftRange } from './dates.js';
 import { MEASURES, readFigure } from './measures.js';
 import { getControlFilter, resolveBoard } from './queries.js';
 
 /**
- * The largest share of a row's store-days that may be missing or unverified. It is half of the 2% that bounds may span
- * without a sign, because the page does not know the sizes of those stores.
+ * The largest weighted share of a row's store-days that may be missing or unverified. It is half of the 2% that bounds
+ * may span without a sign, because a weight is only an estimate.
  */
 const MAX_DOUBTFUL_DAY_SHARE = 0.01;
 /** The largest share of a figure that folded amounts may equal, if any part of them may belong to it. */
 export const MAX_FOLDED_SHARE = 0.1;
 const MIN_STORE_DAY_COUNT = 7;
+/** A store outside the largest WEIGHTED_STORE_COUNT has at most 0.5% of the sales. */
+const WEIGHTED_STORE_COUNT = 200;
+const WEIGHT_DAY_COUNT = 28;
+
+/**
+ * Returns the query for the recent sales of the largest stores. It does not depend on the view.
+ * @type {(catalog: Catalog) => Query}
+ */
+export const buildWeightQuery = ({ latestDay }) => ({
+  from: addDays(latestDay, 1 - WEIGHT_DAY_COUNT),
+  to: latestDay,
+  filter: {},
+  group_by: ['store'],
+  columns: ['sales_cents'],
+  order_by: '-sales_cents',
+  limit: WEIGHTED_STORE_COUNT,
+  refund_basis: 'sale_date',
+  allow_partial: true,
+});
+
+/**
+ * Returns by store id how many mean stores each large one equals, from the answer to buildWeightQuery. Any other store
+ * counts as 1, since its outage may have lowered its sales.
+ * @type {(result: Result, batchStores: StoreCoverage[]) => Map<string | null, number>}
+ */
+export function computeStoreWeights({ rows, total, query }, batchStores) {
+  const tradingCount = batchStores.filter(({ store }) => isTradingDuring(store, query)).length;
+  const meanCents = Math.max(total.sales_cents ?? 0, 1) / Math.max(tradingCount, 1);
+  const weights = new Map(rows.map(({ labels, row }) => [labels[0], Math.max((row.sales_cents ?? 0) / meanCents, 1)]));
+  // The answer lacks an unavailable store, which can have any size.
+  for (const { store } of selectStores(batchStores, 'unavailable')) weights.set(store.id, batchStores.length);
+  return weights;
+}
 
 /** @type {(a: DayRange, b: DayRange) => number} */
 const countSharedDays = (a, b) =>
@@ -35,16 +68,20 @@ function countDoubtfulDays({ states, gaps, unverifiedDays, missingFrom }, range)
 }
 
 /**
- * Reports whether few enough store-days are in doubt, in each of ranges.
- * @type {(entries: StoreCoverage[], ranges: DayRange[]) => boolean}
+ * Reports whether few enough store-days are in doubt, in each of ranges. It calls getWeight only if their count passes.
+ * @type {(entries: StoreCoverage[], ranges: DayRange[], getWeight: (store: Store) => number) => boolean}
  */
-function hasMinorDoubt(entries, ranges) {
+function hasFewDoubtfulDays(entries, ranges, getWeight) {
   const flaggedEntries = entries.filter(({ states }) => states.some((state) => state !== 'withholding'));
   return ranges.every((range) => {
-    const doubtfulCount = flaggedEntries.reduce((sum, entry) => sum + countDoubtfulDays(entry, range), 0);
+    const dayCounts = flaggedEntries.map((entry) => countDoubtfulDays(entry, range));
+    const doubtfulCount = dayCounts.reduce((sum, count) => sum + count, 0);
     if (doubtfulCount === 0) return true;
     const tradingCount = entries.filter(({ store }) => isTradingDuring(store, range)).length;
-    return doubtfulCount <= MAX_DOUBTFUL_DAY_SHARE * tradingCount * countDays(range);
+    const maxCount = MAX_DOUBTFUL_DAY_SHARE * tradingCount * countDays(range);
+    if (doubtfulCount > maxCount) return false;
+    const weightedCounts = dayCounts.map((count, index) => count && count * getWeight(flaggedEntries[index].store));
+    return weightedCounts.reduce((sum, count) => sum + count, 0) <= maxCount;
   });
 }
 
@@ -61,10 +98,12 @@ function hasNarrowEarlierSide(total, comparison) {
 /**
  * Flags the values, shares and changes of each row that need no sign for lacking bounds; readFigure reads the flags.
  * Under a product filter no row has one, since its folded amounts are unknown.
- * @type {(batch: Batch, scope: Scope, catalog: Catalog) => void}
+ * @type {(batch: Batch, scope: Scope, catalog: Catalog, getWeight: (store: Store) => number) => void}
  */
-export function flagMinorDoubts({ results, batchStores }, scope, catalog) {
+export function flagMinorDoubts({ results, batchStores }, scope, catalog, getWeight) {
   if (scope.hasProductFilter) return;
+  /** @type {(entries: StoreCoverage[], ranges: DayRange[]) => boolean} */
+  const hasMinorDoubt = (entries, ranges) => hasFewDoubtfulDays(entries, ranges, getWeight);
   // Days that have not begun must not dilute the share.
   const today = [catalog.ranges.today.to, catalog.latestDay].sort()[1];
   const elapsedRange = { from: scope.from, to: [scope.to, today].sort()[0] };
