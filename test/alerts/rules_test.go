@@ -28,6 +28,11 @@ func TestThresholdJudgesOnlyWhatHasArrived(t *testing.T) {
 		Name: "Fall", Kind: client.RuleThreshold, Query: client.Query{Range: "yesterday", CompareDays: 1},
 		Column: "sales_cents_change_bp", Below: new(int64(-1000)),
 	})
+	category := f.saveRule(f.analyst, client.Rule{
+		Name: "Slow categories", Kind: client.RuleThreshold, Column: "sales_cents", Below: new(int64(40000)),
+		Query: client.Query{Range: "yesterday", GroupBy: []string{client.DimensionCategory}},
+	})
+	f.requireSubstrings(f.requireFindings(f.analyst, category, "Milk: 360.00"), "Folded sales may also belong")
 	f.closeDay(2, usualShoppers, 12, 0)
 	f.waitForRound()
 	history := f.requireFindings(f.analyst, level, "Oak Street (N2): 72.00")

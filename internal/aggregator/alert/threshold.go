@@ -19,7 +19,11 @@ import (
 // large chain are offline on any day. The dashboard's chart draws a point by the same rule.
 const maxIncompleteShare = 0.02
 
-const shareStatistic = "_share_bp"
+const (
+	shareStatistic = "_share_bp"
+	// foldingCaveat follows from the rule alone, since a shared result's folded cells can be those of other stores.
+	foldingCaveat = "Folded sales may also belong to these products or hours. The dashboard has their bounds."
+)
 
 func describeColumn(rule *model.Rule, catalog *chain.Catalog) export.Column {
 	return export.DescribeColumn(rule.Column, &rule.Query, catalog.GetCurrencyDecimals())
@@ -147,6 +151,9 @@ func judgeThreshold(e *evaluation, days cell.DayRange, column export.Column, r *
 		return finding
 	})
 	notification.Caveats = r.listCaveats(stores)
+	if column.MayOmitFoldedCells {
+		notification.Caveats = append(notification.Caveats, foldingCaveat)
+	}
 	e.addNotification(notification, stores, period, newKeys)
 }
 

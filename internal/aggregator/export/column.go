@@ -1,6 +1,10 @@
 package export
 
-import "github.com/storesum/storesum/client/model"
+import (
+	"slices"
+
+	"github.com/storesum/storesum/client/model"
+)
 
 // Column describes a measure column for people, as the readable layout does.
 type Column struct {
@@ -8,14 +12,20 @@ type Column struct {
 	// Statistic is the part of the name after the measure, such as "_change_bp", without a bound or "_2".
 	Statistic string
 	// IsRatio is set for a measure such as the average basket.
-	IsRatio  bool
-	decimals int
+	IsRatio bool
+	// MayOmitFoldedCells is set for a value, not a bound, of only some products or hours.
+	MayOmitFoldedCells bool
+	decimals           int
 }
 
 // DescribeColumn describes the column of query with name.
 func DescribeColumn(name string, query *model.Query, currencyDecimals int) Column {
 	parsed := parseMeasureName(name)
-	return Column{parsed.formatHeader(query), parsed.statistic, parsed.isRatio(), parsed.getDecimals(currencyDecimals)}
+	isPart := hasFoldableFilter(&query.Filter) || slices.ContainsFunc(query.GroupBy, isFoldable)
+	return Column{
+		Header: parsed.formatHeader(query), Statistic: parsed.statistic, IsRatio: parsed.isRatio(),
+		MayOmitFoldedCells: isPart && parsed.bound == "", decimals: parsed.getDecimals(currencyDecimals),
+	}
 }
 
 // FormatValue returns an amount in currency units, and basis points in percent.

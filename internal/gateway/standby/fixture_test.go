@@ -44,6 +44,8 @@ type store struct {
 	machines [2]*machine
 	// isPartitioned stalls the traffic between the machines.
 	isPartitioned atomic.Bool
+	// hasLoopbackPeer makes each machine reach itself in place of its peer.
+	hasLoopbackPeer bool
 	// allowsFencedDays accepts the report of a fenced gateway, which otherwise fails the test.
 	allowsFencedDays atomic.Bool
 	// tasks has every goroutine of the test.
@@ -68,6 +70,8 @@ type machine struct {
 	index     int
 	key       string
 	isOffline atomic.Bool
+	// isDiskHung is only what the disk's monitor reports: a blocked write holds a mutex, which stops synctest's clock.
+	isDiskHung atomic.Bool
 	// syncDelay is that of each sync of a file, in nanoseconds.
 	syncDelay atomic.Int64
 	process   atomic.Pointer[process]
@@ -81,6 +85,8 @@ type process struct {
 	// isDead ends all of the process's effects on others.
 	isDead atomic.Bool
 	stop   func()
+	// exitError is the result of Run under store.hasLoopbackPeer.
+	exitError atomic.Pointer[error]
 }
 
 // newStore returns a store whose machines are not started.
@@ -144,7 +150,7 @@ func (m *machine) start(files map[string][]byte) {
 			return m.startService(ctx, p, guard, gateway.Config{ManualTime: now, Logger: logger})
 		},
 		OnInstalled: func() error { return gateway.MarkInstalledCopy(p.disk) },
-		IsDiskHung:  func() bool { return false },
+		IsDiskHung:  m.isDiskHung.Load,
 	})
 	s.requireNoError(err)
 	p.handler = server.NewStandbyHandler(server.StandbyConfig{
@@ -156,7 +162,9 @@ func (m *machine) start(files map[string][]byte) {
 	p.stop = sync.OnceFunc(func() { cancel(); _ = httpServer.Close() })
 	s.tasks.Go(func() { _ = httpServer.Serve(p.listener) })
 	s.tasks.Go(func() {
-		if err := p.Run(ctx); err != nil && !p.isDead.Load() {
+		if err := p.Run(ctx); s.hasLoopbackPeer {
+			p.exitError.Store(&err)
+		} else if err != nil && !p.isDead.Load() {
 			s.Errorf("machine %d has exited: %v", m.index, err)
 		}
 	})
@@ -419,6 +427,9 @@ func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (m *machine) dialPeer(ctx context.Context, own *process) (net.Conn, error) {
 	s, peer := m.store, m.getPeer().process.Load()
+	if s.hasLoopbackPeer {
+		peer = own
+	}
 	if peer == nil {
 		return nil, errors.New("connection refused")
 	}

@@ -123,6 +123,30 @@ func TestFullDiskHandsOverToTheStandby(t *testing.T) {
 	})
 }
 
+func TestStandbyTakesOverFromAHungDisk(t *testing.T) {
+	runPaired(t, func(s *store, active, passive *machine) {
+		active.isDiskHung.Store(true)
+		active.isOffline.Store(true) // The uplink waits for the disk too.
+		time.Sleep(recoveryTimeout)
+		s.requireRefusal(active, "standby")
+		s.requireOneHistory(passive)
+	})
+}
+
+func TestMachineRefusesItselfAsPeer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.hasLoopbackPeer = true
+		s.machines[0].start(nil)
+		time.Sleep(takeoverTimeout)
+		err := s.machines[0].process.Load().exitError.Load()
+		if err == nil || !strings.Contains(fmt.Sprint(*err), "--peer is this gateway's own address") {
+			t.Error("Run has not returned the error about --peer")
+		}
+	})
+}
+
 func TestDamagedDirectoryTakesItsPeersCopy(t *testing.T) {
 	runPaired(t, func(s *store, active, passive *machine) {
 		passiveFiles, files := passive.kill().CopyAfterPowerLoss(nil), active.kill().CopyFiles()
