@@ -10,9 +10,9 @@ import (
 // tableSlots has the slots that have sums.
 const tableSlots block.SlotSet = 1<<SlotCount - 1
 
-// maxDetailStores is the number of stores up to which a detail day's rows of many products and slots are faster to read
-// than their cells, which share one accumulator.
-const maxDetailStores = 16
+// Up to either of these numbers, a detail day's rows of many products are faster to read than their cells, which share
+// one accumulator.
+const maxDetailStores, maxDetailSlots = 16, 3
 
 // addSlots adds some slots of one day of the period, without the breakdown. No store is in two of parts. Under BySlot,
 // each slot has its own lane.
@@ -58,7 +58,7 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 			c.setSingleStores(stores, occupied)
 		}
 		isFasterFromCells := r.axis == BySlot && len(r.getPlan(b.Columns).terms) > maxProductLookups &&
-			c.added.Count()+c.subtracted.Count() > maxDetailStores
+			c.added.Count()+c.subtracted.Count() > maxDetailStores && bits.OnesCount64(uint64(same)) > maxDetailSlots
 		if !hasExpiredStores && (b.DetailDays.has(dayIndex) && !isFasterFromCells || r.hasStoreHours(same)) {
 			r.cells.takeStores(&c, changed, same)
 		} else {

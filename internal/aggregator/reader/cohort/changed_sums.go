@@ -42,13 +42,14 @@ func (f *followedSums) applyMoves(source *sourceShape, cohorts []layout.Cohort, 
 	if f.applied.sequence >= last.sequence {
 		return 0
 	}
-	m := rowMergerPool.Get().(*rowMerger)
+	m, oldByteCount := rowMergerPool.Get().(*rowMerger), f.arena.byteCount
 	for f.applied != last {
 		f.applied = f.applied.next
-		m.addMove(source, cohorts, f.applied)
+		m.addMove(source, f.applied)
+		if len(m.entries) > maxMergedEntries || f.applied == last {
+			m.flushRows(&f.changedSums, source, cohorts, last.columnCount)
+		}
 	}
-	oldByteCount := f.arena.byteCount
-	m.flushRows(&f.changedSums, source, cohorts, last.columnCount)
 	rowMergerPool.Put(m)
 	return f.arena.byteCount - oldByteCount
 }
@@ -56,37 +57,44 @@ func (f *followedSums) applyMoves(source *sourceShape, cohorts []layout.Cohort, 
 // rowMerger sums the changes of each row in a dense vector, so a laneTable gets one update for each changed column.
 // Most releases of a storm change the same few rows.
 type rowMerger struct {
-	rows []sums.RowChange
-	// targets has, from the highest bits down, a cohort, a grain, a row and an index into rows.
+	// changes are decoded into entries. A frame stays encoded until then, which takes a third of the memory.
+	changes []decodedChange
+	entries sums.RowChange
+	// targets has, from the highest bits down, a grain, a row and an index into changes.
 	targets []uint64
-	sum     sums.RowSum
+	// byCohort has the changes of one row, and changedCohorts its elements that are not empty.
+	byCohort       [layout.MaxCohorts][]uint32
+	changedCohorts []int
+	sum            sums.RowSum
+}
+
+type decodedChange struct {
+	row     sums.RowChange
+	cohorts sums.Bitmap
 }
 
 const (
-	rowShift    = 32
-	grainShift  = rowShift + 20
-	cohortShift = grainShift + 2
+	// maxMergedEntries keeps the entries of one flush within about 4 MiB of the cache.
+	maxMergedEntries = 100_000
+
+	rowShift, grainShift = 32, 60
 )
 
 var rowMergerPool = sync.Pool{New: func() any { return new(rowMerger) }}
 
-func (m *rowMerger) addMove(source *sourceShape, cohorts []layout.Cohort, added *move) {
+func (m *rowMerger) addMove(source *sourceShape, added *move) {
 	changes := added.changes[source.index]
 	for index := range changes {
-		c := &changes[index]
+		c, targetCount := &changes[index], len(m.targets)
 		for g := range grainCount {
-			row := source.findRow(c, g)
-			if row < 0 {
-				continue
-			}
-			target := uint64(g)<<grainShift | uint64(row)<<rowShift | uint64(len(m.rows))
-			for cohort := range added.classCohorts[c.class].IterateStores {
-				if g == segmentGrain || cohorts[cohort].HasSeries {
-					m.targets = append(m.targets, uint64(cohort)<<cohortShift|target)
-				}
+			if row := source.findRow(c, g); row >= 0 {
+				m.targets = append(m.targets, uint64(g)<<grainShift|uint64(row)<<rowShift|uint64(len(m.changes)))
 			}
 		}
-		m.rows = append(m.rows, c.row)
+		if start := len(m.entries); len(m.targets) > targetCount {
+			m.entries = c.row.AppendDecoded(m.entries)
+			m.changes = append(m.changes, decodedChange{m.entries[start:], added.classCohorts[c.class]})
+		}
 	}
 }
 
@@ -96,23 +104,41 @@ func (m *rowMerger) flushRows(output *changedSums, source *sourceShape, cohorts 
 		output.cohorts = make([][grainCount][]laneTable, len(cohorts))
 	}
 	slices.Sort(m.targets)
-	for targets := m.targets; len(targets) > 0; {
-		key := targets[0] >> rowShift << rowShift
-		cohort, g, row := key>>cohortShift, key>>grainShift&3, int(key&(1<<grainShift-1)>>rowShift)
-		if source.hasProducts(&cohorts[cohort]) {
-			m.sum.SetColumnCount(columnCount)
-		} else {
+	for position, target := range m.targets {
+		g, row := grain(target>>grainShift), int(target&(1<<grainShift-1)>>rowShift)
+		for cohort := range m.changes[uint32(target)].cohorts.IterateStores {
+			if g == segmentGrain || cohorts[cohort].HasSeries {
+				if len(m.byCohort[cohort]) == 0 {
+					m.changedCohorts = append(m.changedCohorts, cohort)
+				}
+				m.byCohort[cohort] = append(m.byCohort[cohort], uint32(target))
+			}
+		}
+		if position+1 < len(m.targets) && m.targets[position+1]>>rowShift == target>>rowShift {
+			continue
+		}
+		for _, cohort := range m.changedCohorts {
 			m.sum.SetColumnCount(len(source.packedColumns[0].GetColumns()))
+			if source.hasProducts(&cohorts[cohort]) {
+				m.sum.SetColumnCount(columnCount)
+			}
+			for _, index := range m.byCohort[cohort] {
+				m.sum.Add(m.changes[index].row, 1)
+			}
+			m.byCohort[cohort] = m.byCohort[cohort][:0]
+			output.takeRow(cohort, g, row, &m.sum)
 		}
-		for ; len(targets) > 0 && targets[0]>>rowShift<<rowShift == key; targets = targets[1:] {
-			m.sum.Add(m.rows[uint32(targets[0])], 1)
-		}
-		tables := &output.cohorts[cohort][g]
-		for len(*tables) <= row/sums.PackedLanes {
-			*tables = append(*tables, nil)
-		}
-		output.arena.takeRow(&(*tables)[row/sums.PackedLanes], row%sums.PackedLanes, &m.sum)
+		m.changedCohorts = m.changedCohorts[:0]
 	}
-	clear(m.rows)
-	m.rows, m.targets = m.rows[:0], m.targets[:0]
+	clear(m.changes)
+	m.changes, m.entries, m.targets = m.changes[:0], m.entries[:0], m.targets[:0]
+}
+
+// takeRow adds the row of sum, and clears sum.
+func (c *changedSums) takeRow(cohort int, g grain, row int, sum *sums.RowSum) {
+	tables := &c.cohorts[cohort][g]
+	for len(*tables) <= row/sums.PackedLanes {
+		*tables = append(*tables, nil)
+	}
+	c.arena.takeRow(&(*tables)[row/sums.PackedLanes], row%sums.PackedLanes, sum)
 }

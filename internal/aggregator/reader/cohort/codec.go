@@ -64,8 +64,17 @@ func (d *decoder) readCount() int { return d.readIndex(len(d.data)) }
 
 func (d *decoder) readBool() bool { return d.readIndex(2) == 1 }
 
-func (d *decoder) readBytes() []byte {
-	size := d.readCount()
+// readLength reads a number of 4 bytes, which the encoder could fill in afterward.
+func (d *decoder) readLength() int {
+	if field := d.takeBytes(4); field != nil {
+		return int(binary.LittleEndian.Uint32(field))
+	}
+	return 0
+}
+
+func (d *decoder) readBytes() []byte { return d.takeBytes(d.readCount()) }
+
+func (d *decoder) takeBytes(size int) []byte {
 	d.requireValid(size <= len(d.data))
 	if d.err != nil {
 		return nil

@@ -139,7 +139,7 @@ func (v *View) buildLayer(c clock, sections []*section) *layer {
 	merger := rowMergerPool.Get().(*rowMerger)
 	for index := range v.sources {
 		for _, m := range moves {
-			merger.addMove(&v.sources[index], v.members.cohorts, m)
+			merger.addMove(&v.sources[index], m)
 		}
 		merger.flushRows(&l.sources[index], &v.sources[index], v.members.cohorts, columnCount)
 	}

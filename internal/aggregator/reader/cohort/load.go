@@ -37,7 +37,7 @@ type groupReply struct {
 // readSections reads a section of each shard.
 func (r *groupReply) readSections(c *catalog) (sections []*section, _ error) {
 	for _, shard := range r.shards {
-		s, _, err := decodeSection(shard, r.readBytes())
+		s, _, err := decodeSection(shard, slices.Clone(r.readBytes())) // It must not retain the whole reply.
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package cohort
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
@@ -309,8 +310,15 @@ func (r *cohortRead) addChanged(changed *changedSums, cohorts []int, ranges []ro
 	}
 }
 
+var entriesPool = sync.Pool{New: func() any { return new(sums.RowChange) }}
+
 func (r *cohortRead) subtractMove(m *move, cohorts []int, ranges []rowRange) {
 	changes := m.changes[r.source.index]
+	if len(changes) == 0 {
+		return
+	}
+	entries := entriesPool.Get().(*sums.RowChange)
+	defer entriesPool.Put(entries)
 	for index := range changes {
 		c := &changes[index]
 		if !slices.ContainsFunc(cohorts, m.classCohorts[c.class].Contains) {
@@ -319,7 +327,8 @@ func (r *cohortRead) subtractMove(m *move, cohorts []int, ranges []rowRange) {
 		for _, rows := range ranges {
 			if row := r.source.findRow(c, rows.grain); rows.first <= row && row < rows.end {
 				_, first, stride := r.locateTable(rows, row/sums.PackedLanes)
-				c.row.AddTo(r.output, first+row%sums.PackedLanes*stride, r.Columns, -r.Sign)
+				*entries = c.row.AppendDecoded((*entries)[:0])
+				entries.AddTo(r.output, first+row%sums.PackedLanes*stride, r.Columns, -r.Sign)
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package cohort
 import (
 	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sync"
 	"unsafe"
@@ -14,8 +13,12 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// maxColumnCount exceeds the number of columns of any catalog.
-const maxColumnCount = 4 * chain.MaxProducts
+const (
+	// maxColumnCount exceeds the number of columns of any catalog.
+	maxColumnCount = 4 * chain.MaxProducts
+	// minRowSize is at most the bytes of an encoded change.
+	minRowSize = 16
+)
 
 // stamp holds what reads must know about one shard's sums at a cut.
 type stamp struct {
@@ -61,7 +64,7 @@ type change struct {
 	day          cell.Day
 	slot         uint8
 	isOnlyHourly bool
-	row          sums.RowChange
+	row          sums.EncodedRow
 }
 
 // appendHeader appends all fields of s but sources.
@@ -98,64 +101,32 @@ func appendRows(output []byte, changes []sums.Change, columnCount int, sign int6
 	slices.SortFunc(changes, compareChanges)
 	sum := rowSumPool.Get().(*sums.RowSum)
 	sum.SetColumnCount(columnCount)
-	countsOffset, rowCount, columnTotal := len(output), 0, 0
-	output = append(output, make([]byte, 8)...)
+	countOffset, rowCount := len(output), uint32(0)
+	output = binary.LittleEndian.AppendUint32(output, 0)
 	for index, c := range changes {
 		sum.Add(c.Row, sign*c.Sign)
 		if index+1 < len(changes) && compareChanges(c, changes[index+1]) == 0 {
 			continue
 		}
-		columns := slices.DeleteFunc(sum.ListColumns(), func(column sums.Column) bool { return sum.Values[column].IsEmpty() })
-		if len(columns) == 0 {
-			continue
-		}
+		start := len(output)
 		output = appendDays(output, c.Source.Offset, c.Day)
 		output = appendUints(output, encodeSourceKind(c.Source), int(c.Class), c.Slot, convertToInt(c.IsOnlyHourly))
-		output = appendColumns(output, columns, sum.Values)
-		rowCount, columnTotal = rowCount+1, columnTotal+len(columns)
+		output = binary.LittleEndian.AppendUint32(output, 0)
+		rowStart := len(output)
+		output = sum.AppendEncoded(output)
+		binary.LittleEndian.PutUint32(output[rowStart-4:], uint32(len(output)-rowStart))
+		if len(output) == rowStart {
+			output = output[:start]
+		} else {
+			rowCount++
+		}
 	}
 	rowSumPool.Put(sum)
-	binary.LittleEndian.PutUint64(output[countsOffset:], uint64(rowCount)<<32|uint64(columnTotal))
+	binary.LittleEndian.PutUint32(output[countOffset:], rowCount)
 	return output
 }
 
-// appendColumns appends the values of columns, which ascend, and clears them.
-func appendColumns(output []byte, columns []sums.Column, values []block.Values) []byte {
-	output = appendUints(output, len(columns))
-	var previous sums.Column
-	for _, column := range columns {
-		output = append(appendUints(output, int(column-previous)), 0)
-		maskOffset := len(output) - 1
-		for measure, value := range &values[column] {
-			if value != 0 {
-				output = binary.AppendVarint(output, value)
-				output[maskOffset] |= 1 << measure
-			}
-		}
-		previous, values[column] = column, block.Values{}
-	}
-	return output
-}
-
-// readColumns appends the result of appendColumns to row.
-func (d *decoder) readColumns(row *sums.RowChange, columnCount int) {
-	column := 0
-	for range d.readCount() {
-		column += d.readIndex(columnCount - column)
-		d.requireValid(len(d.data) > 0)
-		if d.err != nil {
-			return
-		}
-		var values block.Values
-		mask := d.data[0]
-		for d.data = d.data[1:]; mask != 0; mask &= mask - 1 {
-			values[bits.TrailingZeros8(mask)] = d.readInt()
-		}
-		row.AppendColumn(sums.Column(column), &values)
-	}
-}
-
-// decodeSection also returns the section's size in memory.
+// decodeSection retains data. It also returns the section's size in memory.
 func decodeSection(shard chain.ShardCode, data []byte) (_ *section, byteCount int, _ error) {
 	d, s := &decoder{data: data}, &section{shard: shard}
 	s.excluded, s.firstHourlyDay, s.expiredEnd = d.readStores(), d.readDay(), d.readDay()
@@ -174,27 +145,20 @@ func decodeSection(shard chain.ShardCode, data []byte) (_ *section, byteCount in
 	for range d.readCount() {
 		s.classes = append(s.classes, d.readStores())
 	}
-	d.requireValid(len(d.data) >= 8)
+	rowCount := d.readLength()
+	d.requireValid(minRowSize*rowCount <= len(d.data))
 	if d.err != nil {
 		return nil, 0, d.err
 	}
-	counts := binary.LittleEndian.Uint64(d.data)
-	d.data = d.data[8:]
-	d.requireValid(8*(counts>>32)+2*uint64(uint32(counts)) <= uint64(len(d.data)))
-	if d.err != nil {
-		return nil, 0, d.err
-	}
-	changes, rows := make([]change, counts>>32), make(sums.RowChange, 0, uint32(counts))
+	changes := make([]change, rowCount)
 	for index := range changes {
 		offset, day, kind := d.readDay(), d.readDay(), d.readIndex(sourceKindCount)
 		id := sums.SourceID{Offset: offset, Kind: sums.Kind(kind / 4), IsEarlier: kind&2 != 0, IsWeekly: kind&1 != 0}
 		changes[index] = change{
 			class: int32(d.readIndex(len(s.classes))), day: day, slot: uint8(d.readIndex(block.BreakdownSlot + 1)),
-			isOnlyHourly: d.readBool(),
+			isOnlyHourly: d.readBool(), row: d.takeBytes(d.readLength()),
 		}
-		start := len(rows)
-		d.readColumns(&rows, s.columnCount)
-		changes[index].row = rows[start:]
+		d.requireValid(changes[index].row.IsValid())
 		if last := len(s.sources) - 1; last >= 0 && s.sources[last].id == id {
 			s.sources[last].changes = s.sources[last].changes[:len(s.sources[last].changes)+1]
 		} else {
@@ -205,5 +169,5 @@ func decodeSection(shard chain.ShardCode, data []byte) (_ *section, byteCount in
 			break
 		}
 	}
-	return s, len(changes)*int(unsafe.Sizeof(changes[0])) + cap(rows)*int(unsafe.Sizeof(rows[0])), d.finish()
+	return s, len(changes)*int(unsafe.Sizeof(changes[0])) + len(data), d.finish()
 }

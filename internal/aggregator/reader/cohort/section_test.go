@@ -18,6 +18,13 @@ func buildRow(column sums.Column, values block.Values) (row sums.RowChange) {
 	return row
 }
 
+func encodeRow(column sums.Column, values block.Values) sums.EncodedRow {
+	var sum sums.RowSum
+	sum.SetColumnCount(int(column) + 1)
+	sum.Add(buildRow(column, values), 1)
+	return sum.AppendEncoded(nil)
+}
+
 // buildTestSection returns a section, and the encoding of changes whose merge it is.
 func buildTestSection() (*section, []byte) {
 	_, scope := listPresets(&chain.Catalog{}, testDay)
@@ -31,9 +38,9 @@ func buildTestSection() (*section, []byte) {
 		columns: [...]columnDigest{{5, [...]uint64{1, 2}, true}, {6, [...]uint64{3, 4}, false}},
 		classes: [][]chain.StoreCode{{1, 2}, {0}},
 		sources: []sourceChanges{
-			{sums.SourceID{}, []change{{1, testDay, 10, false, buildRow(69, block.Values{1 << 40, 0, -3})}}},
+			{sums.SourceID{}, []change{{1, testDay, 10, false, encodeRow(69, block.Values{1 << 40, 0, -3})}}},
 			{missing, []change{
-				{0, testDay, 10, true, buildRow(0, block.Values{7: -8})}, {1, testDay, 10, true, buildRow(1, block.Values{-2})},
+				{0, testDay, 10, true, encodeRow(0, block.Values{7: -8})}, {1, testDay, 10, true, encodeRow(1, block.Values{-2})},
 			}},
 		},
 	}
