@@ -80,7 +80,7 @@ func (v *View) listLayerTimes(c *catalog, now int64) (times []int64) {
 // loadLayers gives the view in slot those of its layers that it lacks, and drops the others.
 func (p *Part) loadLayers(ctx context.Context, owners reader.Owners, slot int) error {
 	v, c := p.views[slot].Load(), p.getCatalog()
-	now, _ := p.getTime()
+	now := p.getTime().now
 	var layers []*layer
 	missingTimes := slices.DeleteFunc(v.listLayerTimes(c, now), func(instant int64) bool {
 		kept := v.findLayer(c.readClock(instant))

@@ -30,6 +30,8 @@ const (
 	stormGap = 2 * time.Second
 	// unreachableTimeout is how long a node without sums counts as starting while some replica group cannot be reached.
 	unreachableTimeout = 5 * time.Second
+	// maxClockLead is how far a reader's time can be ahead of a sealer's, before the frames lack the reader's days.
+	maxClockLead = 2 * time.Hour
 	// maxChangedBytes is the size of a generation's changes from which a new one is loaded.
 	maxChangedBytes = 512 << 20
 )
@@ -44,8 +46,9 @@ const (
 // Options holds what a Part needs of its node. No function may block.
 type Options struct {
 	GetLayout func() *layout.Layout
-	// GetTime returns the chain's time in Unix seconds, and its business date.
-	GetTime func() (now int64, today cell.Day)
+	// GetTime returns the chain's time, and GetToday its business date at a time.
+	GetTime  func() time.Time
+	GetToday func(time.Time) cell.Day
 	// HasShardSums reports whether the node has built and prepared the sums of its own shards.
 	HasShardSums func() bool
 	Logger       *slog.Logger
@@ -76,15 +79,21 @@ type Part struct {
 }
 
 type chainTime struct {
-	now   int64
-	today cell.Day
+	now int64 // In Unix seconds.
+	// latestToday is that of a node whose time is maxClockLead ahead.
+	today, latestToday cell.Day
 }
 
-func (p *Part) getTime() (now int64, today cell.Day) {
+func (p *Part) readTime() chainTime {
+	now := p.options.GetTime()
+	return chainTime{now.Unix(), p.options.GetToday(now), p.options.GetToday(now.Add(maxClockLead))}
+}
+
+func (p *Part) getTime() chainTime {
 	if recent := p.recentTime.Load(); recent != nil {
-		return recent.now, recent.today
+		return *recent
 	}
-	return p.options.GetTime()
+	return p.readTime()
 }
 
 // New returns a Part without sums.
@@ -203,7 +212,7 @@ func (p *Part) editView(slot int, edit func(*View)) {
 // Refresh does at once all that Maintain would do soon, and must not run beside it.
 func (p *Part) Refresh(ctx context.Context, owners reader.Owners) (LoadSource, error) {
 	c, l := p.getCatalog(), loader{Part: p}
-	_, today := p.getTime()
+	today := p.getTime().today
 	err := p.completeView(ctx, owners, servingSlot)
 	if reason, _ := l.checkView(p.views[servingSlot].Load(), c, today); reason != "" || err != nil {
 		return p.loadGeneration(ctx, owners, c, today, budget.Interactive)
@@ -228,8 +237,7 @@ func (p *Part) Maintain(ctx context.Context, owners reader.Owners) {
 	group.Go(func() {
 		repeatUntilDone(ctx, nil, func() {
 			p.getCatalog()
-			now, today := p.options.GetTime()
-			p.recentTime.Store(&chainTime{now, today})
+			p.recentTime.Store(new(p.readTime()))
 			if v := p.views[servingSlot].Load(); v != nil {
 				v.applyAllMoves()
 			}
@@ -312,7 +320,7 @@ func (l *loader) checkView(v *View, c *catalog, today cell.Day) (reason string, 
 
 func (l *loader) loadIfDue(ctx context.Context) {
 	c := l.getCatalog()
-	_, today := l.getTime()
+	today := l.getTime().today
 	reason, isUsable := l.checkView(l.views[servingSlot].Load(), c, today)
 	if reason == "" {
 		l.currentTime = time.Now()
@@ -339,7 +347,7 @@ func (l *loader) loadIfDue(ctx context.Context) {
 	}
 	l.isLoading.Store(!isUsable && (l.delay == 0 || l.isLoading.Load()))
 	start := time.Now()
-	_, today = l.options.GetTime() // At a start, the last frames may have come after the recent time.
+	today = l.readTime().today // At a start, the last frames may have come after the recent time.
 	source, err := l.loadGeneration(ctx, l.owners, c, today, class)
 	l.endTime, l.unreachableTime, l.delay = time.Now(), time.Time{}, min(max(2*l.delay, maintenanceInterval), maxLoadDelay)
 	if l.delay > unreachableTimeout {

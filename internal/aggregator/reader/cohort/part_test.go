@@ -57,7 +57,7 @@ type testOwners struct {
 func startTestPart(t *testing.T, configure func(*testOwners)) *testOwners {
 	o := &testOwners{catalog: newTestCatalog(t, 4), today: testDay}
 	o.Part = New(Options{
-		GetLayout: o.GetLayout, GetTime: func() (int64, cell.Day) { return o.today.Time().Unix(), o.today },
+		GetLayout: o.GetLayout, GetTime: func() time.Time { return o.today.Time() }, GetToday: cell.GetDay,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	configure(o)
@@ -76,7 +76,7 @@ func (o *testOwners) encodeEmptySection() []byte {
 	columns.hashes = o.catalog.getColumnHashes(columns.productCount)
 	s := section{
 		stamp: stamp{stores: o.catalog.getStoreDigest(0)}, baseStores: o.catalog.getStoreDigest(0),
-		scope: *o.catalog.getFrameScope(o.today, 0), columns: [...]columnDigest{columns, columns},
+		scope: *o.catalog.getFrameScope(o.readTime(), 0), columns: [...]columnDigest{columns, columns},
 	}
 	return appendRows(s.appendHeader(nil), nil, 0, 1)
 }

@@ -83,10 +83,10 @@ func (p *Part) AppendChanges(output []byte, base, next *reader.OwnedCut) ([]byte
 	if err := errors.Join(olderError, newerError); err != nil {
 		return nil, err
 	}
-	_, today := p.getTime()
-	scope := newer.catalog.getFrameScope(today, cell.Day(newer.time/cell.SecondsPerDay))
+	now := p.getTime()
+	scope := newer.catalog.getFrameScope(now, cell.Day(newer.time/cell.SecondsPerDay))
 	if len(scope.Offsets) == 0 {
-		return nil, fmt.Errorf("today=%s has no presets", today)
+		return nil, fmt.Errorf("today=%s has no presets", now.today)
 	}
 	if older.dependsOnExpiry(scope) {
 		return nil, errExpiredPairs
@@ -94,13 +94,13 @@ func (p *Part) AppendChanges(output []byte, base, next *reader.OwnedCut) ([]byte
 	return appendSection(output, older, newer, scope)
 }
 
-// getFrameScope returns a scope that includes those of the generations of yesterday, today and tomorrow. A node that
-// has just started may not know the chain's time, so the days around releasedDay count too if that is ahead.
-func (c *catalog) getFrameScope(today, releasedDay cell.Day) *sums.Scope {
-	releasedDay = max(releasedDay, today+1)
-	return c.frameScopes.GetValue(appendDays(nil, today, releasedDay), func() (*sums.Scope, int) {
-		days := []cell.Day{today - 1, today, today + 1, today + 2}
-		for day := releasedDay - 1; day <= releasedDay+2 && releasedDay > today+1; day++ {
+// getFrameScope returns a scope that includes those of the generations from yesterday's to that of now.latestToday. A
+// node that has just started may not know the chain's time, so the days around releasedDay count too if that is ahead.
+func (c *catalog) getFrameScope(now chainTime, releasedDay cell.Day) *sums.Scope {
+	releasedDay = max(releasedDay, now.today+1)
+	return c.frameScopes.GetValue(appendDays(nil, now.today, now.latestToday, releasedDay), func() (*sums.Scope, int) {
+		days := []cell.Day{now.today - 1, now.today, now.today + 1, now.latestToday + 1}
+		for day := releasedDay - 1; day <= releasedDay+2 && releasedDay > now.today+1; day++ {
 			days = append(days, day)
 		}
 		_, scope := listPresets(c.Catalog, days...)

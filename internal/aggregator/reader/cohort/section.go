@@ -85,27 +85,46 @@ func (s *section) appendHeader(output []byte) []byte {
 	return output
 }
 
-// compareChanges puts the changes of one source together, and within it those that are merged.
-func compareChanges(a, b sums.Change) int {
-	getKey := func(c *sums.Change) int64 {
-		key := (int64(c.Source.Offset)*int64(sourceKindCount)+int64(encodeSourceKind(c.Source)))<<17 | int64(c.Day)
-		return key<<8 | int64(2*c.Slot+convertToInt(c.IsOnlyHourly))
-	}
-	return cmp.Or(cmp.Compare(getKey(&a), getKey(&b)), cmp.Compare(a.Class, b.Class))
+// sortedChange is a position in some changes. Its key puts those of one source together, and those with the same key and
+// class are merged.
+type sortedChange struct {
+	key          int64
+	class, index int32
 }
 
-var rowSumPool = sync.Pool{New: func() any { return new(sums.RowSum) }}
+// rowEncoder holds the buffers of appendRows.
+type rowEncoder struct {
+	order []sortedChange
+	sum   sums.RowSum
+}
 
-// appendRows appends sign times changes, which it sorts and merges.
+var rowEncoderPool = sync.Pool{New: func() any { return new(rowEncoder) }}
+
+func compareChanges(a, b sortedChange) int {
+	if a.key != b.key {
+		return cmp.Compare(a.key, b.key)
+	}
+	return int(a.class - b.class)
+}
+
+// appendRows appends sign times changes, which it merges.
 func appendRows(output []byte, changes []sums.Change, columnCount int, sign int64) []byte {
-	slices.SortFunc(changes, compareChanges)
-	sum := rowSumPool.Get().(*sums.RowSum)
+	e := rowEncoderPool.Get().(*rowEncoder)
+	e.order = e.order[:0]
+	for index := range changes {
+		c := &changes[index]
+		key := (int64(c.Source.Offset)*int64(sourceKindCount)+int64(encodeSourceKind(c.Source)))<<20 | int64(c.Day)
+		e.order = append(e.order, sortedChange{key<<8 | int64(2*c.Slot+convertToInt(c.IsOnlyHourly)), c.Class, int32(index)})
+	}
+	slices.SortFunc(e.order, compareChanges)
+	sum := &e.sum
 	sum.SetColumnCount(columnCount)
 	countOffset, rowCount := len(output), uint32(0)
 	output = binary.LittleEndian.AppendUint32(output, 0)
-	for index, c := range changes {
+	for position, sorted := range e.order {
+		c := &changes[sorted.index]
 		sum.Add(c.Row, sign*c.Sign)
-		if index+1 < len(changes) && compareChanges(c, changes[index+1]) == 0 {
+		if position+1 < len(changes) && compareChanges(sorted, e.order[position+1]) == 0 {
 			continue
 		}
 		start := len(output)
@@ -121,7 +140,7 @@ func appendRows(output []byte, changes []sums.Change, columnCount int, sign int6
 			rowCount++
 		}
 	}
-	rowSumPool.Put(sum)
+	rowEncoderPool.Put(e)
 	binary.LittleEndian.PutUint32(output[countOffset:], rowCount)
 	return output
 }
