@@ -85,7 +85,7 @@ func (s *section) appendHeader(output []byte) []byte {
 	return output
 }
 
-// sortedChange is a position in some changes. Its key puts those of one source together, and those with the same key and
+// sortedChange is a position in some changes. Its key puts those of one source together. Those with the same key and
 // class are merged.
 type sortedChange struct {
 	key          int64
