@@ -44,11 +44,11 @@ type Batch struct {
 	workspace *scan.Workspace
 }
 
-// Release recycles the memory of the results, which must not be used afterward. Calling it is optional.
+// Release recycles the memory of the results and of BehindSince, which must not be used afterward. It is optional.
 func (b *Batch) Release() {
 	if b.workspace != nil {
 		b.workspace.Release()
-		b.Results, b.workspace = nil, nil
+		b.Results, b.BehindSince, b.workspace = nil, nil, nil
 	}
 }
 
@@ -233,6 +233,7 @@ func (r *batchRun) computeBatch(ctx context.Context, knownTag uint64) (*Batch, e
 		batch.Tag = tags[1]
 	}
 	batch.Stores, batch.Versions = r.listVersions()
+	batch.BehindSince = r.listBehindSince(batch.Behind)
 	status, withholding := r.cuts.Status, batch.Withholding // The caller may renumber the batch's sets.
 	batch.ListWithheldDays = func() []model.Gap { return status.Tracker.ListWithheldDays(status.Statuses, withholding) }
 	for index := range r.entries {

@@ -69,6 +69,9 @@ type jobSums struct {
 
 func (p *shardResult) isComplete() bool { return p.refusal == nil && len(p.failedShards) == 0 }
 
+// isFinal reports whether no other replica could improve on p.
+func (p *shardResult) isFinal() bool { return p.refusal != nil || len(p.failedShards) == 0 }
+
 // merge adds the outcome of other shards, which ran in parallel.
 func (p *shardResult) merge(other *shardResult) {
 	p.refusal, p.cause = cmp.Or(p.refusal, other.refusal), errors.Join(p.cause, other.cause)

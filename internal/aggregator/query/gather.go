@@ -37,8 +37,11 @@ var errNoReplica = errors.New("no replica is left to try")
 // gatherShards sums shards on replicas that are not in excluded, with one request per node.
 func (x *execution) gatherShards(ctx context.Context, shards []chain.ShardCode, excluded []string) *shardResult {
 	assignments := x.router.assignShards(&x.revision.Catalog.Placement, shards, excluded)
-	if len(assignments) == 0 {
+	switch len(assignments) {
+	case 0:
 		return &shardResult{}
+	case 1:
+		return x.runAssignment(ctx, assignments[0], excluded)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -81,6 +84,17 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 		return buildFailure(assigned.shards, errNoReplica)
 	}
 	a := &attempt{execution: x, assignment: assigned, start: time.Now(), isFirst: len(excluded) == 0}
+	gatherFromOthers := func(ctx context.Context) *shardResult {
+		return x.gatherShards(ctx, a.shards, append(slices.Clone(excluded), a.nodeID))
+	}
+	if a.nodeID == x.node.GetID() && x.keepsCuts(a.shards) { // Only computing remains, which a hedge would repeat.
+		outcome := a.executeOnNode(ctx)
+		if outcome.isFinal() || ctx.Err() != nil {
+			return outcome
+		}
+		x.metrics.countBackup(true)
+		return a.combineOutcomes(outcome, gatherFromOthers(ctx))
+	}
 	a.getCost = sync.OnceValue(a.estimateCost)
 	// Backup and Check run on goroutines of package hedge, so their panics end the call through its context.
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -100,10 +114,10 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 		Backup: func(ctx context.Context) *shardResult {
 			x.metrics.countBackup(hasEnded.Load())
 			outcome := &shardResult{}
-			cancelOnPanic(func() { outcome = x.gatherShards(ctx, a.shards, append(slices.Clone(excluded), a.nodeID)) })
+			cancelOnPanic(func() { outcome = gatherFromOthers(ctx) })
 			return outcome
 		},
-		IsFinal: func(outcome *shardResult) bool { return outcome.isComplete() || outcome.refusal != nil },
+		IsFinal: (*shardResult).isFinal,
 		Combine: a.combineOutcomes,
 		Delay:   x.router.getHedgeDelay(),
 		Check: func() (progress hedge.Progress, _ time.Duration) {

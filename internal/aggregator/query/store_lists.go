@@ -1,6 +1,7 @@
 package query
 
 import (
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 )
 
@@ -18,6 +19,10 @@ func (r *batchRun) computeCoverage(now coverage.ChainTime) coverage.StoreLists {
 	return r.view.ComputeCoverage(answers, now)
 }
 
+func (r *batchRun) listBehindSince(behind model.StoreSet) []int64 {
+	return r.view.ListBehindSince(r.workspace.AllocateValues(behind.Count()), behind)
+}
+
 // addStoreLists gives the only entry of a batch its versions and its whole coverage.
 func (r *batchRun) addStoreLists(entry *batchEntry, now coverage.ChainTime) {
 	lists := r.computeCoverage(now)
@@ -26,7 +31,7 @@ func (r *batchRun) addStoreLists(entry *batchEntry, now coverage.ChainTime) {
 	target.Unavailable, target.Gaps = lists.Unavailable, r.revision.tracker.ExpandGaps(lists.Gaps)
 	target.Caveats = lists.Caveats
 	if entry.query.Output.CoverageDetails {
-		target.BehindSince = lists.BehindSince
+		target.BehindSince = r.listBehindSince(lists.Behind)
 		target.WithheldDays = r.revision.tracker.ListWithheldDays(r.cuts.Status.Statuses, lists.Withholding)
 	}
 	entry.result.Versions = r.listVersionSegments(entry.stores)

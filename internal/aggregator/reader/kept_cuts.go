@@ -194,6 +194,11 @@ func (r *Reader) GetLatestCut(l *layout.Layout, shard chain.ShardCode) (latest *
 	return latest
 }
 
+// IsKept reports whether AwaitCut would not wait for a publication.
+func (r *Reader) IsKept(shard chain.ShardCode, id cut.ID) bool {
+	return r.kept.findCut(shard, id) != nil
+}
+
 // AwaitCut returns this replica's data of one cut under l, or ErrCutNotKept.
 func (r *Reader) AwaitCut(ctx context.Context, l *layout.Layout, shard chain.ShardCode, id cut.ID) (*OwnedCut, error) {
 	kept := r.kept.findCut(shard, id)

@@ -68,7 +68,7 @@ func (v *View) ComputeCoverage(answers []Answer, now ChainTime) StoreLists {
 			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated
 	}
 	lists.UnverifiedDays = v.listUnverifiedDays(answers, lists.Unverified)
-	lists.BehindSince, lists.Gaps = v.listBehindSince(lists.Behind), gaps.listGroups()
+	lists.Gaps = gaps.listGroups()
 	return lists
 }
 
@@ -81,14 +81,15 @@ func moveStores(target *model.StoreSet, stores model.StoreSet) {
 	}
 }
 
-// listBehindSince returns model.Coverage.BehindSince. It reads cohorts, since a store's status costs two cache misses.
-func (v *View) listBehindSince(behind model.StoreSet) []int64 {
+// ListBehindSince sets times to model.Coverage.BehindSince, which ComputeCoverage leaves out, for the stores that its
+// last call found behind. It reads cohorts, since a store's status costs two cache misses.
+func (v *View) ListBehindSince(times []int64, behind model.StoreSet) []int64 {
 	// earlierCounts holds, by word, the number of stores in the words before it.
 	earlierCounts, count := v.words.Allocate(len(behind))[:0], 0
 	for _, word := range behind {
 		earlierCounts, count = append(earlierCounts, uint64(count)), count+bits.OnesCount64(word)
 	}
-	times, mask := make([]int64, count), storeset.NewMask(behind)
+	mask := storeset.NewMask(behind)
 	for _, c := range v.behindCohorts {
 		v.codes = c.stores.AppendCodes(v.codes[:0], mask)
 		for _, code := range v.codes {

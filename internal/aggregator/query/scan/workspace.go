@@ -35,6 +35,9 @@ func (w *Workspace) Release() {
 	workspacePool.Put(w)
 }
 
+// AllocateValues returns a slice with arbitrary elements, which is valid as long as the results.
+func (w *Workspace) AllocateValues(length int) []int64 { return w.values.Allocate(length) }
+
 // scratch holds the memory of one step on one table.
 type scratch struct {
 	values  arena.Arena[int64]
