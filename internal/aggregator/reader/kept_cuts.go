@@ -185,13 +185,11 @@ func addConflictGaps(snapshot *sums.Snapshot, state *coverage.ShardState) *sums.
 	return snapshot
 }
 
-// GetLatestCut returns the last cut of shard that this replica has published, or nil if it has no sums under l. The
-// cut then retains no older sums, so a caller that maintains them must call this after each change.
-func (r *Reader) GetLatestCut(l *layout.Layout, shard chain.ShardCode) (latest *OwnedCut) {
+// RefreshCuts lets the cuts of shard release the sums that have been replaced without a new version.
+func (r *Reader) RefreshCuts(l *layout.Layout, shard chain.ShardCode) {
 	for _, kept := range r.kept.listCuts(shard) {
-		latest = r.getOwnedCut(l, kept.keptCut)
+		r.refreshSums(l, kept.keptCut)
 	}
-	return latest
 }
 
 // IsKept reports whether AwaitCut would not wait for a publication.
