@@ -92,3 +92,5 @@ Two `store-failover` runs of 200 faults each posted one or two sales late. They 
 A day closes although a lane is missing. Extending the late window for such a lane would end that; I did not try it.
 
 With 551,100 sales in batches of 5,000 on a loaded machine, a pair accepted 48,000 and 54,000 a second, and a single gateway 53,000. Fifteen seconds later the active gateway had 67 and 77 MB resident, a single one 57 and 65, and the standby 41.
+
+With `--silent-failures`, seed 4 leaves days `missing_lane`, with and without the mirror. A relay that is killed while its peer has just restarted or is isolated cannot vouch for its absence.
