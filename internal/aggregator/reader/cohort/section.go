@@ -3,7 +3,6 @@ package cohort
 import (
 	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sync"
 	"unsafe"
@@ -14,8 +13,12 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// maxColumnCount exceeds the number of columns of any catalog.
-const maxColumnCount = 4 * chain.MaxProducts
+const (
+	// maxColumnCount exceeds the number of columns of any catalog.
+	maxColumnCount = 4 * chain.MaxProducts
+	// minRowSize is at most the bytes of an encoded change.
+	minRowSize = 16
+)
 
 // stamp holds what reads must know about one shard's sums at a cut.
 type stamp struct {
@@ -61,7 +64,7 @@ type change struct {
 	day          cell.Day
 	slot         uint8
 	isOnlyHourly bool
-	row          sums.RowChange
+	row          sums.EncodedRow
 }
 
 // appendHeader appends all fields of s but sources.
@@ -82,80 +85,67 @@ func (s *section) appendHeader(output []byte) []byte {
 	return output
 }
 
-// compareChanges puts the changes of one source together, and within it those that are merged.
-func compareChanges(a, b sums.Change) int {
-	getKey := func(c *sums.Change) int64 {
-		key := (int64(c.Source.Offset)*int64(sourceKindCount)+int64(encodeSourceKind(c.Source)))<<17 | int64(c.Day)
-		return key<<8 | int64(2*c.Slot+convertToInt(c.IsOnlyHourly))
-	}
-	return cmp.Or(cmp.Compare(getKey(&a), getKey(&b)), cmp.Compare(a.Class, b.Class))
+// sortedChange is a position in some changes. Its key puts those of one source together. Those with the same key and
+// class are merged.
+type sortedChange struct {
+	key          int64
+	class, index int32
 }
 
-var rowSumPool = sync.Pool{New: func() any { return new(sums.RowSum) }}
+// rowEncoder holds the buffers of appendRows.
+type rowEncoder struct {
+	order []sortedChange
+	sum   sums.RowSum
+}
 
-// appendRows appends sign times changes, which it sorts and merges.
+var rowEncoderPool = sync.Pool{New: func() any { return new(rowEncoder) }}
+
+func compareChanges(a, b sortedChange) int {
+	if a.key != b.key {
+		return cmp.Compare(a.key, b.key)
+	}
+	return int(a.class - b.class)
+}
+
+// appendRows appends sign times changes, which it merges.
 func appendRows(output []byte, changes []sums.Change, columnCount int, sign int64) []byte {
-	slices.SortFunc(changes, compareChanges)
-	sum := rowSumPool.Get().(*sums.RowSum)
+	e := rowEncoderPool.Get().(*rowEncoder)
+	e.order = e.order[:0]
+	for index := range changes {
+		c := &changes[index]
+		key := (int64(c.Source.Offset)*int64(sourceKindCount)+int64(encodeSourceKind(c.Source)))<<20 | int64(c.Day)
+		e.order = append(e.order, sortedChange{key<<8 | int64(2*c.Slot+convertToInt(c.IsOnlyHourly)), c.Class, int32(index)})
+	}
+	slices.SortFunc(e.order, compareChanges)
+	sum := &e.sum
 	sum.SetColumnCount(columnCount)
-	countsOffset, rowCount, columnTotal := len(output), 0, 0
-	output = append(output, make([]byte, 8)...)
-	for index, c := range changes {
+	countOffset, rowCount := len(output), uint32(0)
+	output = binary.LittleEndian.AppendUint32(output, 0)
+	for position, sorted := range e.order {
+		c := &changes[sorted.index]
 		sum.Add(c.Row, sign*c.Sign)
-		if index+1 < len(changes) && compareChanges(c, changes[index+1]) == 0 {
+		if position+1 < len(changes) && compareChanges(sorted, e.order[position+1]) == 0 {
 			continue
 		}
-		columns := slices.DeleteFunc(sum.ListColumns(), func(column sums.Column) bool { return sum.Values[column].IsEmpty() })
-		if len(columns) == 0 {
-			continue
-		}
+		start := len(output)
 		output = appendDays(output, c.Source.Offset, c.Day)
 		output = appendUints(output, encodeSourceKind(c.Source), int(c.Class), c.Slot, convertToInt(c.IsOnlyHourly))
-		output = appendColumns(output, columns, sum.Values)
-		rowCount, columnTotal = rowCount+1, columnTotal+len(columns)
+		output = binary.LittleEndian.AppendUint32(output, 0)
+		rowStart := len(output)
+		output = sum.AppendEncoded(output)
+		binary.LittleEndian.PutUint32(output[rowStart-4:], uint32(len(output)-rowStart))
+		if len(output) == rowStart {
+			output = output[:start]
+		} else {
+			rowCount++
+		}
 	}
-	rowSumPool.Put(sum)
-	binary.LittleEndian.PutUint64(output[countsOffset:], uint64(rowCount)<<32|uint64(columnTotal))
+	rowEncoderPool.Put(e)
+	binary.LittleEndian.PutUint32(output[countOffset:], rowCount)
 	return output
 }
 
-// appendColumns appends the values of columns, which ascend, and clears them.
-func appendColumns(output []byte, columns []sums.Column, values []block.Values) []byte {
-	output = appendUints(output, len(columns))
-	var previous sums.Column
-	for _, column := range columns {
-		output = append(appendUints(output, int(column-previous)), 0)
-		maskOffset := len(output) - 1
-		for measure, value := range &values[column] {
-			if value != 0 {
-				output = binary.AppendVarint(output, value)
-				output[maskOffset] |= 1 << measure
-			}
-		}
-		previous, values[column] = column, block.Values{}
-	}
-	return output
-}
-
-// readColumns appends the result of appendColumns to row.
-func (d *decoder) readColumns(row *sums.RowChange, columnCount int) {
-	column := 0
-	for range d.readCount() {
-		column += d.readIndex(columnCount - column)
-		d.requireValid(len(d.data) > 0)
-		if d.err != nil {
-			return
-		}
-		var values block.Values
-		mask := d.data[0]
-		for d.data = d.data[1:]; mask != 0; mask &= mask - 1 {
-			values[bits.TrailingZeros8(mask)] = d.readInt()
-		}
-		row.AppendColumn(sums.Column(column), &values)
-	}
-}
-
-// decodeSection also returns the section's size in memory.
+// decodeSection retains data. It also returns the section's size in memory.
 func decodeSection(shard chain.ShardCode, data []byte) (_ *section, byteCount int, _ error) {
 	d, s := &decoder{data: data}, &section{shard: shard}
 	s.excluded, s.firstHourlyDay, s.expiredEnd = d.readStores(), d.readDay(), d.readDay()
@@ -174,27 +164,20 @@ func decodeSection(shard chain.ShardCode, data []byte) (_ *section, byteCount in
 	for range d.readCount() {
 		s.classes = append(s.classes, d.readStores())
 	}
-	d.requireValid(len(d.data) >= 8)
+	rowCount := d.readLength()
+	d.requireValid(minRowSize*rowCount <= len(d.data))
 	if d.err != nil {
 		return nil, 0, d.err
 	}
-	counts := binary.LittleEndian.Uint64(d.data)
-	d.data = d.data[8:]
-	d.requireValid(8*(counts>>32)+2*uint64(uint32(counts)) <= uint64(len(d.data)))
-	if d.err != nil {
-		return nil, 0, d.err
-	}
-	changes, rows := make([]change, counts>>32), make(sums.RowChange, 0, uint32(counts))
+	changes := make([]change, rowCount)
 	for index := range changes {
 		offset, day, kind := d.readDay(), d.readDay(), d.readIndex(sourceKindCount)
 		id := sums.SourceID{Offset: offset, Kind: sums.Kind(kind / 4), IsEarlier: kind&2 != 0, IsWeekly: kind&1 != 0}
 		changes[index] = change{
 			class: int32(d.readIndex(len(s.classes))), day: day, slot: uint8(d.readIndex(block.BreakdownSlot + 1)),
-			isOnlyHourly: d.readBool(),
+			isOnlyHourly: d.readBool(), row: d.takeBytes(d.readLength()),
 		}
-		start := len(rows)
-		d.readColumns(&rows, s.columnCount)
-		changes[index].row = rows[start:]
+		d.requireValid(changes[index].row.IsValid())
 		if last := len(s.sources) - 1; last >= 0 && s.sources[last].id == id {
 			s.sources[last].changes = s.sources[last].changes[:len(s.sources[last].changes)+1]
 		} else {
@@ -205,5 +188,5 @@ func decodeSection(shard chain.ShardCode, data []byte) (_ *section, byteCount in
 			break
 		}
 	}
-	return s, len(changes)*int(unsafe.Sizeof(changes[0])) + cap(rows)*int(unsafe.Sizeof(rows[0])), d.finish()
+	return s, len(changes)*int(unsafe.Sizeof(changes[0])) + len(data), d.finish()
 }
