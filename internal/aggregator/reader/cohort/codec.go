@@ -64,8 +64,17 @@ func (d *decoder) readCount() int { return d.readIndex(len(d.data)) }
 
 func (d *decoder) readBool() bool { return d.readIndex(2) == 1 }
 
-func (d *decoder) readBytes() []byte {
-	size := d.readCount()
+// readLength reads a number of 4 bytes, which the encoder could fill in afterward.
+func (d *decoder) readLength() int {
+	if field := d.takeBytes(4); field != nil {
+		return int(binary.LittleEndian.Uint32(field))
+	}
+	return 0
+}
+
+func (d *decoder) readBytes() []byte { return d.takeBytes(d.readCount()) }
+
+func (d *decoder) takeBytes(size int) []byte {
 	d.requireValid(size <= len(d.data))
 	if d.err != nil {
 		return nil
@@ -97,6 +106,23 @@ func (d *decoder) readStores() []chain.StoreCode {
 	return stores
 }
 
+func (d *decoder) readStoreDigest() storeDigest {
+	return storeDigest{d.readIndex(chain.MaxStores + 1), d.readUint()}
+}
+
+// readShape returns the shape that the reader expects, if c gives the same.
+func (d *decoder) readShape(c *catalog) (*shape, error) {
+	today, digest := d.readDay(), d.readUint()
+	d.requireValid(0 <= today && today < cell.MaxDay)
+	if d.err != nil {
+		return nil, d.err
+	}
+	if s := newShape(c, today); s.digest == digest && len(s.sources) > 0 {
+		return s, nil
+	}
+	return nil, errOtherShape
+}
+
 func (d *decoder) readScope() (scope sums.Scope) {
 	scope.WeekStart, scope.FirstRecentDay = d.readDay(), d.readDay()
 	for range d.readCount() {
@@ -104,6 +130,7 @@ func (d *decoder) readScope() (scope sums.Scope) {
 		d.requireValid((o.Offset == 0) == (len(scope.Offsets) == 0) && 0 <= o.Offset && o.Offset <= o.Days.First)
 		scope.Offsets = append(scope.Offsets, o)
 	}
+	d.requireValid(len(scope.Offsets) > 0)
 	return scope
 }
 
@@ -131,6 +158,17 @@ func appendStores(output []byte, stores []chain.StoreCode) []byte {
 		output, previous = appendUints(output, code-previous), code
 	}
 	return output
+}
+
+func appendStoreDigests(output []byte, digests ...storeDigest) []byte {
+	for _, d := range digests {
+		output = appendUints(output, uint64(d.storeCount), d.hash)
+	}
+	return output
+}
+
+func appendShape(output []byte, s *shape) []byte {
+	return appendUints(appendDays(output, s.today), s.digest)
 }
 
 func appendScope(output []byte, scope *sums.Scope) []byte {
