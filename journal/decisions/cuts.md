@@ -163,7 +163,7 @@ With cuts in every workload a seed takes twice the CPU (0.25 s). One planted bug
 
 All on a loaded machine, with six aggregators and the load generator on five shared cores, one run each.
 
-`storm-hour --preset small --days 10 --aggregators 6 --rate 900 --mix dashboard`, 785 pages. The faulty node is a replica of half of the shards, and first in line to seal some. No answer was wrong or refused. Times are in ms.
+`storm-hour --preset small --days 10 --aggregators 6 --rate 900 --mix dashboard`, 785 pages. The faulty node is a replica of half of the shards, and was first in line to seal them. No answer was wrong or refused. Times are in ms.
 
 | Fault | Wait for the cuts: mean; longest among the slowest pages | Visibility, p99 |
 |---|---|---|
@@ -186,10 +186,25 @@ With `--preset large` and a few days, those cores are saturated, so a cut has fe
 My wrong guess was that 500 comparisons for each cut would be free. Each followed two pointers to summaries, and missed the cache. States now have no pointer to follow, and the replica keeps their list up to date.
 A tick also skips the shards without a timer. With 48 shards, `BenchmarkRound` fell from 39 to 18 µs at 6 nodes, and from 90 to 62 at 48. That is for a round, whose requests share their verdicts.
 
+### Fewer cuts, and more sealers
+
+Frames count against ingest's share of the cores, so they lengthen a storm's drain. I guessed that their fixed cost dominated. These runs have 12,000 stores, 8 days and three aggregators on five shared cores, with 150 to 180 pages a second.
+
+| Variant | Frames in the storm | CPU s of publication, frames, staging and applying | Drain, s |
+|---|---|---|---|
+| One cut in 240 ms | 858 | 7.2 | 5.9 |
+| 720 ms while pushes queue or ingest is over its share | 889 | 7.3 | 7.0 |
+| 720 ms always | 289 | 5.8 | 7.1 |
+
+A third of the cuts saves a fifth of their cost, which is 6% of the nodes' CPU: most of it follows the changes. The signal also failed, probably because pushes wait for permits before they reach the replica's queue.
+That variant is the commit "Batch a sealer's cuts while pushes wait for its cores", which is reverted.
+
+The same trace showed that one node had sealed all of the last 850 frames. Every shard of a group lists the same first replica, and an incumbent never left. So each shard now has its own order of replicas, and the first asks for its shard back in its status.
+The three nodes then spent 0.6, 0.8 and 0.7 s on frames, and no sealer changed during the storm. Its effect on the drain is not measured: other load made that 5.6 to 12.0 s without the change, and 7.3 to 13.7 s with it.
+
 ### Left open
 
-- **A cut still visits each store of its shard,** in copies of 32 kB under the mutex and in the readers' frames. In the saturated run, cuts took about a quarter of the CPU and joins 3%. Longer intervals on a starved node would trade visibility for that; I have not tried it.
-- **Sealers stay where a takeover puts them.** In that run, one node spent 0.06 s on frames and another 1.1 s.
+- **A cut still visits each store of its shard,** in copies of 32 kB under the mutex and in the readers' frames. In the saturated run, cuts took about a quarter of the CPU and joins 3%. Longer intervals [saved little](#fewer-cuts-and-more-sealers).
 - **Acks stop while half of the responsive readers get no frames,** as a test's proxy showed when it refused those calls. Queries continue on the last cut.
 - **An unavailable store costs two frames of its whole history,** one to remove it and one to add it.
 - **If two replicas each lack another store** and cannot write, one of those stores waits for its ack until a disk recovers. That is by reading.

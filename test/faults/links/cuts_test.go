@@ -60,7 +60,7 @@ func (f *fixture) readCut(node *aggregator.Node) (id cut.ID, wait time.Duration)
 	return id, time.Since(start)
 }
 
-// Each node takes the fault in turn, so one of them is the sealer.
+// Each node takes the fault in turn, so one of them is the preferred sealer.
 func TestFaultOfTheSealerDelaysNoReadOfAnotherNode(t *testing.T) {
 	delays := map[string]time.Duration{"killed": 0, "slow": 400 * time.Millisecond, "paused": 30 * time.Second}
 	for name, delay := range delays {
@@ -101,8 +101,12 @@ func (f *fixture) readBesideFault(faultyIndex int, fault *nodeFault) (hasNewSeal
 			return f.dialDirectly(ctx, address)
 		},
 	})
-	releaseSale(source, 1)
-	f.waitForAck(source)
+	for salesCents := range int64(3) { // The preferred sealer takes over, after any backoff from the start.
+		time.Sleep(11 * time.Second)
+		releaseSale(source, 1000+salesCents)
+		client.Notify()
+		f.waitForAck(source)
+	}
 	firstID, _ := f.readCut(f.nodes[faultyIndex])
 	lastID, changedAt, longestWait := firstID, time.Now(), time.Duration(0)
 	for step := range 300 {
