@@ -157,7 +157,7 @@ These rows are from cuts 250 ms apart, and are waits for the protocol only. A pa
 | `/v1/replica/totals` shows an offered cut before queries do. | One in 18 runs of the fleet benchmark | A caller that compares the two passes `min_versions`. |
 
 The storage's check that it shows exactly the cut also hides a planted bug: a sealer that outlasts a reset without real damage can no longer offer. Real damage finds it, at seed 184.
-With cuts in every workload a seed takes twice the CPU (0.25 s). One planted bug of five replicas then survived the default seeds, and now has a script. Another script waits 140 ms for an ack in place of 120.
+With cuts in every workload a seed takes twice the CPU (0.25 s). One planted bug of five replicas then survived the default seeds, and now has a script. Another moved to a workload that finds it more often. Tests that pin a seed now run other schedules than those that found their bugs. A script waits 140 ms for an ack in place of 120.
 
 ### Measured
 

@@ -45,7 +45,6 @@ var plantedQuorumBugs = []plantedBug{
 var plantedHandoverBugs = []plantedBug{
 	{"a catalog alone deletes a shard", "handover.go", "len(entries[code]) > 0", "false"},
 	{"one copy is enough to delete a shard", "handover.go", "2*count > len(ids)", "count > 0"},
-	{"a recovery ignores former replicas", "recovery.go", "n.awaitsFormerReplica(s) || ", ""},
 }
 
 var plantedMajorityLossBugs = []plantedBug{
@@ -61,6 +60,7 @@ var plantedReturnedStateBugs = []plantedBug{
 }
 
 var plantedSkippedMoveBugs = []plantedBug{
+	{"a recovery ignores former replicas", "recovery.go", "n.awaitsFormerReplica(s) || ", ""},
 	{"any two former replicas are a majority", "skipped_move.go", `strings.Join(leftIDs, ",")`, `strings.Join(nil, ",")`},
 	{"a member need not have skipped", "skipped_move.go", "(skipped | s.selectEmpty())", "(skipped | sh.Current)"},
 }
