@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/sourcegraph/conc/panics"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/reader"
@@ -15,21 +18,27 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// buildLifetime is how long a replica keeps a build for the other readers. They all notice a new day within a second.
-const buildLifetime = 15 * time.Second
+// buildLifetime is how long a replica keeps a build, for the other readers and for their changesRequests. Those follow
+// the build of the slowest group.
+const buildLifetime = time.Minute
 
-var errOtherShape = errors.New("the reader and the replica have different catalogs")
+var (
+	errOtherShape   = errors.New("the reader and the replica have different catalogs")
+	errUnknownBuild = errors.New("the replica does not have the build")
+)
 
-// build holds the packed sums of one replica group.
+// build holds the packed sums of one replica group. All readers get the same bytes, whatever their cuts, and then ask
+// for the changes from states to those.
 type build struct {
-	// The other fields are immutable once isDone is closed.
-	isDone chan struct{}
+	id     uint64
+	shape  *shape
 	states []*shardState
-	// encoded has a result of packSums for each source and cohort.
-	encoded [][]byte
-	err     error
 	// isUrgent is set once a reader without sums waits for the build.
 	isUrgent atomic.Bool
+	// The fields below are immutable once isDone is closed. reply has id, and then the result of appendAllSums.
+	isDone chan struct{}
+	reply  []byte
+	err    error
 }
 
 // ServeLoad implements reader.Part.
@@ -54,15 +63,17 @@ func (p *Part) ServeLoad(ctx context.Context, cuts []*reader.OwnedCut, request [
 			return nil, err
 		}
 	}
-	if kind == layersRequest {
+	switch kind {
+	case layersRequest:
 		return serveLayers(ctx, states, d)
+	case changesRequest:
+		return p.serveChanges(states, d)
 	}
 	return p.serveSums(ctx, states, d)
 }
 
-// serveSums answers a sumsRequest with the changes from a build to each of states, and then that build's sums. Readers
-// whose cuts differ therefore share one build.
-func (p *Part) serveSums(ctx context.Context, states []*shardState, d *decoder) (reply []byte, _ error) {
+// serveSums answers a sumsRequest with a build of that shape and those shards, which may be of other cuts.
+func (p *Part) serveSums(ctx context.Context, states []*shardState, d *decoder) ([]byte, error) {
 	c := states[0].catalog
 	s, err := d.readShape(c)
 	isUrgent := d.readUint() == uint64(budget.Interactive)
@@ -72,41 +83,71 @@ func (p *Part) serveSums(ctx context.Context, states []*shardState, d *decoder) 
 	if slices.ContainsFunc(states, func(state *shardState) bool { return state.catalog != c }) {
 		return nil, errOtherShape
 	}
-	key := fmt.Sprint(s.digest, c.Catalog.Revision)
+	key := fmt.Sprint(s.digest)
 	for _, state := range states {
-		key += fmt.Sprint(" ", state.shard)
+		key += fmt.Sprint(" ", state.shard, state.stores)
 	}
-	shared, isRunning := p.builds.LoadOrStore(key, &build{isDone: make(chan struct{}), states: states})
+	shared, isRunning := p.builds.LoadOrStore(key, &build{
+		id: rand.Uint64(), shape: s, states: states, isDone: make(chan struct{}),
+	})
 	b := shared.(*build)
 	b.isUrgent.CompareAndSwap(false, isUrgent)
-	dropBuild := func() { p.builds.CompareAndDelete(key, b) }
 	if !isRunning {
-		b.err = errors.New("the build has panicked")
-		func() {
-			defer close(b.isDone)
-			b.err = b.buildGroup(ctx, s)
-			time.AfterFunc(buildLifetime, dropBuild)
-		}()
+		recovered := panics.Try(func() { b.err = b.buildGroup(ctx) })
+		b.err = cmp.Or(recovered.AsError(), b.err)
+		close(b.isDone)
+		if b.err != nil {
+			p.builds.CompareAndDelete(key, b)
+		}
+		id := b.id // The timer must not retain a failed build.
+		time.AfterFunc(buildLifetime, func() { p.dropBuild(id) })
 	}
 	select {
 	case <-b.isDone:
+		return b.reply, b.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	err = b.err
-	for index := 0; index < len(states) && err == nil; index++ {
-		var encoded []byte
-		encoded, err = appendSection(nil, b.states[index], states[index], &s.scope)
-		reply = appendBytes(reply, encoded)
-		if b.states[index].Cells != states[index].Cells && b.states[index].dependsOnExpiry(&s.scope) {
-			err = errExpiredPairs
+}
+
+func (p *Part) dropBuild(id uint64) {
+	for key, b := range p.builds.Range {
+		if b.(*build).id == id {
+			p.builds.CompareAndDelete(key, b)
 		}
 	}
-	if err != nil {
-		dropBuild()
-		return nil, err
+}
+
+// serveChanges answers a changesRequest, which has the ids of all groups' builds, with the section from this group's to
+// each of states.
+func (p *Part) serveChanges(states []*shardState, d *decoder) (reply []byte, _ error) {
+	ids := make([]uint64, d.readCount())
+	for index := range ids {
+		ids[index] = d.readUint()
 	}
-	return appendAllSums(reply, b.encoded), nil
+	var b *build
+	for _, value := range p.builds.Range {
+		other := value.(*build)
+		if slices.Contains(ids, other.id) &&
+			slices.EqualFunc(other.states, states, func(a, b *shardState) bool { return a.shard == b.shard }) {
+			b = other
+		}
+	}
+	if d.finish() != nil || b == nil {
+		return nil, cmp.Or(d.err, errUnknownBuild)
+	}
+	for index, base := range b.states {
+		encoded, err := appendSection(nil, base, states[index], &b.shape.scope)
+		if base.Cells != states[index].Cells && base.dependsOnExpiry(&b.shape.scope) {
+			err = errExpiredPairs
+		}
+		if err != nil {
+			p.dropBuild(b.id)
+			return nil, err
+		}
+		reply = appendBytes(reply, encoded)
+	}
+	return reply, nil
 }
 
 // shardInput holds what a build reads of one shard.
@@ -117,7 +158,8 @@ type shardInput struct {
 	stores      []sums.Bitmap
 }
 
-func (b *build) buildGroup(ctx context.Context, s *shape) error {
+func (b *build) buildGroup(ctx context.Context) error {
+	s := b.shape
 	var inputs []shardInput
 	for _, state := range b.states {
 		input, m := shardInput{Snapshot: state.Snapshot}, s.membership
@@ -137,8 +179,8 @@ func (b *build) buildGroup(ctx context.Context, s *shape) error {
 		inputs = append(inputs, input)
 	}
 	cohortCount := len(s.membership.cohorts)
-	b.encoded = make([][]byte, len(s.sources)*cohortCount)
-	tasks := make([]func(*builder) error, len(b.encoded))
+	packed := make([][]byte, len(s.sources)*cohortCount)
+	tasks := make([]func(*builder) error, len(packed))
 	for index := range tasks {
 		tasks[index] = func(worker *builder) (err error) {
 			class := budget.Bulk
@@ -146,12 +188,16 @@ func (b *build) buildGroup(ctx context.Context, s *shape) error {
 				class = budget.Interactive
 			}
 			class.RunAtPriority(func() {
-				b.encoded[index], err = worker.buildSums(s, &s.sources[index/cohortCount], index%cohortCount, inputs)
+				packed[index], err = worker.buildSums(s, &s.sources[index/cohortCount], index%cohortCount, inputs)
 			})
 			return err
 		}
 	}
-	return runTasks(ctx, tasks, budget.Interactive)
+	if err := runTasks(ctx, tasks, budget.Interactive); err != nil {
+		return err
+	}
+	b.reply = appendAllSums(appendUints(nil, b.id), packed)
+	return nil
 }
 
 func (b *builder) buildSums(s *shape, source *sourceShape, cohort int, inputs []shardInput) ([]byte, error) {

@@ -20,6 +20,7 @@ const (
 	// probeRequest gets one byte, which is 1 if the replica can build at full speed.
 	probeRequest = iota
 	sumsRequest
+	changesRequest
 	layersRequest
 	patchRequest
 	copyRequest
@@ -116,13 +117,9 @@ func (p *Part) loadGeneration(
 		return NoLoad, fmt.Errorf("today=%s has no presets", today)
 	}
 	defer p.endLoad(false)
-	source, err := FromPeer, p.loadView(ctx, c, s, class, func(cuts []cut.ID) ([]*groupReply, error) {
-		return requestCopy(ctx, owners, c, s, cuts)
-	})
+	source, err := FromPeer, p.copyView(ctx, owners, c, s, class)
 	if err != nil {
-		source, err = FromReplicas, p.loadView(ctx, c, s, class, func(cuts []cut.ID) ([]*groupReply, error) {
-			return loadFromGroups(ctx, owners, c, cuts, appendUints(appendShape([]byte{sumsRequest}, s), int(class)))
-		})
+		source, err = FromReplicas, p.buildView(ctx, owners, c, s, class)
 	}
 	if err != nil {
 		return NoLoad, err
@@ -132,18 +129,33 @@ func (p *Part) loadGeneration(
 	return source, nil
 }
 
-// loadView sets the incoming view. request gets the node's cuts, and may replace each with a later one.
-func (p *Part) loadView(
-	ctx context.Context, c *catalog, s *shape, class budget.Class, request func([]cut.ID) ([]*groupReply, error),
-) error {
-	cuts := p.startRecording()
-	replies, err := request(cuts)
+// buildView sets the incoming view from a build of each group.
+func (p *Part) buildView(ctx context.Context, owners reader.Owners, c *catalog, s *shape, class budget.Class) error {
+	p.endLoad(false) // No frame is recorded during the builds.
+	request := appendUints(appendShape([]byte{sumsRequest}, s), int(class))
+	builds, err := loadFromGroups(ctx, owners, c, p.listCuts(), request)
 	if err != nil {
 		return err
 	}
+	request = appendUints([]byte{changesRequest}, len(builds))
+	for _, reply := range builds {
+		request = appendUints(request, reply.readUint())
+	}
+	cuts := p.startRecording()
+	changes, err := loadFromGroups(ctx, owners, c, cuts, request)
+	if err != nil {
+		return err
+	}
+	return p.setIncomingView(ctx, s, class, cuts, changes, builds)
+}
+
+// setIncomingView reads the sections that lead to cuts from changes, and then the packed sums from replies.
+func (p *Part) setIncomingView(
+	ctx context.Context, s *shape, class budget.Class, cuts []cut.ID, changes, replies []*groupReply,
+) error {
 	var sections []*section
-	for _, reply := range replies {
-		added, err := reply.readSections(c)
+	for _, reply := range changes {
+		added, err := reply.readSections(p.getCatalog())
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,23 +42,24 @@ func newTestCatalog(t testing.TB, storeCount int) *catalog {
 
 func testCut(sequence uint64) cut.ID { return cut.ID{Incarnation: 1, Sequence: sequence} }
 
-// testOwners stands for the replicas of a chain without cells. Tests set its fields while the Part is idle.
+// testOwners stands for the replicas of a chain without cells.
 type testOwners struct {
 	*Part
 	catalog *catalog
-	today   cell.Day
+	// dayCount is the number of days since testDay.
+	dayCount atomic.Int32
 	// isDown fails every load, and isStarting every probe.
-	isDown, isStarting bool
-	// onBuild, unless it is nil, runs during each build.
-	onBuild    func()
+	isDown, isStarting atomic.Bool
+	// onLoad, unless it is nil, runs once each load has fixed its cuts.
+	onLoad     func()
 	buildCount int
 	sequence   uint64
 }
 
 func startTestPart(t *testing.T, configure func(*testOwners)) *testOwners {
-	o := &testOwners{catalog: newTestCatalog(t, 4), today: testDay}
+	o := &testOwners{catalog: newTestCatalog(t, 4)}
 	o.Part = New(Options{
-		GetLayout: o.GetLayout, GetTime: func() time.Time { return o.today.Time() }, GetToday: cell.GetDay,
+		GetLayout: o.GetLayout, GetTime: func() time.Time { return o.getToday().Time() }, GetToday: cell.GetDay,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	configure(o)
@@ -66,6 +68,8 @@ func startTestPart(t *testing.T, configure func(*testOwners)) *testOwners {
 	synctest.Wait()
 	return o
 }
+
+func (o *testOwners) getToday() cell.Day { return testDay + cell.Day(o.dayCount.Load()) }
 
 func (o *testOwners) GetLayout() *layout.Layout { return o.catalog.Layout }
 
@@ -92,18 +96,20 @@ func (o *testOwners) applyFrame(hasSection bool) {
 
 func (o *testOwners) Load(_ context.Context, _ []chain.ShardCode, _ []cut.ID, request []byte) ([]byte, error) {
 	switch {
-	case o.isDown || request[0] > sumsRequest:
+	case o.isDown.Load() || request[0] > changesRequest:
 		return nil, errors.New("no replica has served the load")
 	case request[0] == probeRequest:
-		return appendUints(nil, convertToInt(!o.isStarting)), nil
+		return appendUints(nil, convertToInt(!o.isStarting.Load())), nil
+	case request[0] == changesRequest:
+		if o.onLoad != nil {
+			o.onLoad()
+		}
+		return appendBytes(nil, o.encodeEmptySection()), nil
 	}
 	o.buildCount++
-	if o.onBuild != nil {
-		o.onBuild()
-	}
-	s := newShape(o.catalog, o.today)
+	s := newShape(o.catalog, o.getToday())
 	packed := make([][]byte, len(s.sources)*len(s.membership.cohorts))
-	return appendAllSums(appendBytes(nil, o.encodeEmptySection()), packed), nil
+	return appendAllSums([]byte{1}, packed), nil
 }
 
 // requireState waits for duration, and then checks the Part. isServing means that its view has the last cut.
@@ -120,18 +126,19 @@ func (o *testOwners) requireState(t *testing.T, duration time.Duration, isLoaded
 
 func TestNodeWaitsForAStartingReplicaButNotForAnUnreachableOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		o := startTestPart(t, func(o *testOwners) { o.isStarting = true })
+		o := startTestPart(t, func(o *testOwners) { o.isStarting.Store(true) })
 		o.requireState(t, time.Minute, false, false, 0)
-		o.isDown = true
+		o.isDown.Store(true)
 		o.requireState(t, unreachableTimeout+time.Second, true, false, 0)
-		o.isDown, o.isStarting = false, false
+		o.isDown.Store(false)
+		o.isStarting.Store(false)
 		o.requireState(t, time.Second, true, true, 1)
 	})
 }
 
 func TestLoadFollowsTheFramesDuringIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		o := startTestPart(t, func(o *testOwners) { o.onBuild = func() { o.applyFrame(true); o.applyFrame(true) } })
+		o := startTestPart(t, func(o *testOwners) { o.onLoad = func() { o.applyFrame(true); o.applyFrame(true) } })
 		o.requireState(t, time.Hour, true, true, 1)
 		o.applyFrame(false)
 		o.requireState(t, 0, true, false, 1)
@@ -142,7 +149,7 @@ func TestLoadFollowsTheFramesDuringIt(t *testing.T) {
 // An import can make every load useless. The node must then neither build without pause, nor stay unready.
 func TestUselessLoadsBackOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		o := startTestPart(t, func(o *testOwners) { o.onBuild = func() { o.applyFrame(false) } })
+		o := startTestPart(t, func(o *testOwners) { o.onLoad = func() { o.applyFrame(false) } })
 		o.requireState(t, 10*time.Minute, true, false, 17)
 	})
 }
@@ -151,7 +158,7 @@ func TestNewDayLoadsAfterTheStorm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := startTestPart(t, func(*testOwners) {})
 		o.requireState(t, time.Hour, true, true, 1)
-		o.today++
+		o.dayCount.Add(1)
 		for range 10 {
 			o.applyFrame(true)
 			o.requireState(t, time.Second, true, true, 1)

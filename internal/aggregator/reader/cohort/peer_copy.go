@@ -17,7 +17,7 @@ import (
 )
 
 // A node that starts, or has missed a frame, copies the view of a peer. That costs the peer a fraction of a build, and
-// the other nodes nothing. The reply has the peer's cuts, and then the form of a build's.
+// the other nodes nothing. The reply has the peer's cuts, an empty section for each shard, and the packed sums.
 
 // copyDelay lets a peer apply the frames that the requester had. The requester cannot follow an older copy.
 const copyDelay = 50 * time.Millisecond
@@ -29,21 +29,23 @@ func (c *catalog) listShards() []chain.ShardCode {
 	return slices.Sorted(slices.Values(slices.Concat(c.listGroups()...)))
 }
 
-// requestCopy asks the replicas of one shard, and replaces cuts with those of the reply.
-func requestCopy(
-	ctx context.Context, owners reader.Owners, c *catalog, s *shape, cuts []cut.ID,
-) ([]*groupReply, error) {
-	reply := &groupReply{shards: c.listShards()}
+// copyView sets the incoming view from that of a replica of the first shard.
+func (p *Part) copyView(
+	ctx context.Context, owners reader.Owners, c *catalog, s *shape, class budget.Class,
+) (err error) {
+	cuts, reply := p.startRecording(), &groupReply{shards: c.listShards()}
 	if len(reply.shards) == 0 || int(slices.Max(reply.shards)) >= len(cuts) {
-		return nil, errors.New("this node lacks the cut of a shard")
+		return errors.New("this node lacks the cut of a shard")
 	}
-	shard, request := reply.shards[0], appendShape([]byte{copyRequest}, s)
-	var err error
-	reply.data, err = owners.Load(ctx, []chain.ShardCode{shard}, []cut.ID{cuts[shard]}, request)
+	first, request := reply.shards[0], appendShape([]byte{copyRequest}, s)
+	reply.data, err = owners.Load(ctx, []chain.ShardCode{first}, []cut.ID{cuts[first]}, request)
+	if err != nil {
+		return err
+	}
 	for _, shard := range reply.shards {
 		cuts[shard] = cut.ID{Incarnation: reply.readUint(), Sequence: reply.readUint()}
 	}
-	return []*groupReply{reply}, cmp.Or(err, reply.err)
+	return p.setIncomingView(ctx, s, class, cuts, []*groupReply{reply}, []*groupReply{reply})
 }
 
 // canBeCopied reports whether v, which may be nil, has all sums of s under c.
