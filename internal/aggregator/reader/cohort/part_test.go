@@ -52,8 +52,8 @@ type testOwners struct {
 	isDown, isStarting atomic.Bool
 	// onLoad, unless it is nil, runs once each load has fixed its cuts.
 	onLoad     func()
-	buildCount int
-	sequence   uint64
+	buildCount atomic.Int32
+	sequence   atomic.Uint64
 }
 
 func startTestPart(t *testing.T, configure func(*testOwners)) *testOwners {
@@ -90,8 +90,8 @@ func (o *testOwners) applyFrame(hasSection bool) {
 	if hasSection {
 		staged, _, _ = o.StageChanges(0, o.encodeEmptySection())
 	}
-	o.sequence++
-	o.ApplyChanges(0, testCut(o.sequence-1), testCut(o.sequence), staged)
+	sequence := o.sequence.Add(1)
+	o.ApplyChanges(0, testCut(sequence-1), testCut(sequence), staged)
 }
 
 func (o *testOwners) Load(_ context.Context, _ []chain.ShardCode, _ []cut.ID, request []byte) ([]byte, error) {
@@ -106,7 +106,7 @@ func (o *testOwners) Load(_ context.Context, _ []chain.ShardCode, _ []cut.ID, re
 		}
 		return appendBytes(nil, o.encodeEmptySection()), nil
 	}
-	o.buildCount++
+	o.buildCount.Add(1)
 	s := newShape(o.catalog, o.getToday())
 	packed := make([][]byte, len(s.sources)*len(s.membership.cohorts))
 	return appendAllSums([]byte{1}, packed), nil
@@ -118,7 +118,7 @@ func (o *testOwners) requireState(t *testing.T, duration time.Duration, isLoaded
 	time.Sleep(duration)
 	synctest.Wait()
 	v, _ := o.Pin().(*View)
-	actual := fmt.Sprint(o.IsLoaded(), v != nil && v.GetCuts()[0] == testCut(o.sequence), o.buildCount)
+	actual := fmt.Sprint(o.IsLoaded(), v != nil && v.GetCuts()[0] == testCut(o.sequence.Load()), o.buildCount.Load())
 	if expected := fmt.Sprint(isLoaded, isServing, buildCount); actual != expected {
 		t.Fatalf("isLoaded, isServing and buildCount are %s, expected %s", actual, expected)
 	}
