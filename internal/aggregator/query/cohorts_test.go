@@ -188,9 +188,17 @@ func (g *generator) requireCohortPages(event string) {
 	}
 }
 
+// limitShortSeeds leaves two seeds to the short run, in which the race detector takes a minute for each.
+func limitShortSeeds(count uint64) uint64 {
+	if testing.Short() {
+		return min(count, 2)
+	}
+	return count
+}
+
 func TestCohortsEqualTheOwners(t *testing.T) {
 	t.Parallel()
-	for seed := range *seedCount {
+	for seed := range limitShortSeeds(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			g := newCohortGenerator(t, seed, adjustForDoubts)
@@ -333,7 +341,7 @@ func TestCohortsLeaveOutAStoreWithoutItsEntry(t *testing.T) {
 // Owners are several times slower, so no usual event may leave the presets to them, even before the next load.
 func TestCohortsServeThroughUsualEvents(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range limitShortSeeds(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			g := newCohortGenerator(t, seed, nil)
@@ -369,7 +377,8 @@ func TestCohortsServeThroughUsualEvents(t *testing.T) {
 			for today := g.getToday(); g.getToday() == today; g.now = g.now.Add(time.Hour) {
 				g.refreshCohorts(0)
 			}
-			g.last++
+			// A release through that day could move the chain's time past the layers, which only Maintain follows.
+			g.advanceStore(0, []cell.Day{g.last + 1})
 			releaseHours()
 			g.requireCohortPages("the next day")
 			g.moveCategories()
