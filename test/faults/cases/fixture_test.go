@@ -94,6 +94,7 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 		Chain: file, AggregatorCount: options.aggregatorCount, Binary: options.binary,
 		ManualClock: startTime, AggregatorClock: aggregatorClock, UseLinks: !options.useProxy,
 	})
+	clustertest.GetBinary(t) // testTimeout does not cover its build, which options.binary has deferred.
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{Cluster: cluster, t: t, ctx: ctx, history: newHistory(t)}

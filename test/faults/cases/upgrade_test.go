@@ -16,6 +16,7 @@ import (
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
+// buildBinary must precede the test's fixture, whose timeout does not cover a compilation.
 func buildBinary(t *testing.T, commit string) string {
 	return filepath.Join(clustertest.BuildRelease(t, commit), "storesum")
 }
@@ -42,12 +43,13 @@ func startRefusedGateway(t *testing.T, commit string) (*fixture, *store) {
 // startEarlierGateway is startTradingStore with a gateway of the previous release, and current aggregators. The chain
 // is from the fourth release, so its catalog is unsigned.
 func startEarlierGateway(t *testing.T, end time.Time) (*fixture, *store) {
+	gatewayBinary := buildBinary(t, clustertest.PreviousCommit)
 	f := newFixture(t, fixtureOptions{storeCount: 1, binary: buildFourthBinary(t)})
 	for _, aggregator := range f.Aggregators {
 		aggregator.Binary = clustertest.GetBinary(t)
 	}
 	s := f.stores[0]
-	s.Binary = buildBinary(t, clustertest.PreviousCommit)
+	s.Binary = gatewayBinary
 	f.requireNoError(f.Start(f.ctx))
 	s.waitUntilAcked()
 	s.tradeUntil(end)
@@ -91,9 +93,10 @@ func TestOlderGatewayIsRefusedUntilItsUpgrade(t *testing.T) {
 	t.Parallel()
 	for _, commit := range []string{clustertest.FourthCommit, clustertest.FifthCommit} {
 		t.Run(commit[:7], func(t *testing.T) {
+			previousBinary := buildBinary(t, clustertest.PreviousCommit)
 			f, s := startRefusedGateway(t, commit)
 			s.recordHours(2)
-			s.Binary = buildBinary(t, clustertest.PreviousCommit)
+			s.Binary = previousBinary
 			f.requireNoError(s.Restart(f.ctx))
 			f.requireOracleTotals()
 		})
