@@ -44,7 +44,7 @@ func (w *window) sendExtracts(ctx, stopContext context.Context, start time.Time)
 func (w *window) followChanges(ctx, stopContext context.Context, start time.Time) {
 	query := &workload.Query{Kind: workload.Changes}
 	for due := start; storehost.SleepUntil(stopContext, due) == nil; {
-		if w.sender.sendAndRecord(ctx, query, due, nil) && w.sender.feedHasMore {
+		if w.sender.sendAndRecord(ctx, query, due, nil).refusal == nil && w.sender.feedHasMore {
 			due = time.Now()
 		} else {
 			due = time.Now().Add(feedIdleInterval)

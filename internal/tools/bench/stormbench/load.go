@@ -81,10 +81,10 @@ func (s *sender) sendQuery(
 	s.inFlight.Go(func() { s.sendAndRecord(ctx, query, scheduled, onAnswer) })
 }
 
-// sendAndRecord is sendQuery in the foreground. It reports whether the query had a reply.
+// sendAndRecord is sendQuery in the foreground. It returns the recorded sample, whose page is not decoded.
 func (s *sender) sendAndRecord(
 	ctx context.Context, query *workload.Query, scheduled time.Time, onAnswer func(*check.Answer),
-) bool {
+) sample {
 	timing := sample{Query: query, scheduled: scheduled, sendDelay: time.Since(scheduled)}
 	if err := s.sendTimedQuery(ctx, &timing, onAnswer); err != nil {
 		timing.setRefusal(err, time.Since(scheduled))
@@ -92,7 +92,7 @@ func (s *sender) sendAndRecord(
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.samples = append(s.samples, timing)
-	return timing.refusal == nil
+	return timing
 }
 
 func (s *sender) sendTimedQuery(ctx context.Context, timing *sample, onAnswer func(*check.Answer)) (err error) {

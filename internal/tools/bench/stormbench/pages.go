@@ -75,11 +75,32 @@ func (s *sender) buildPageAnswer(page *receivedPage) (*check.Answer, error) {
 		versions := page.confirmed.answer.Versions
 		return &check.Answer{Query: page.query, Sent: page.sent, Received: page.received, Versions: versions}, nil
 	}
-	batch, err := page.encoded.Decode()
+	batch, err := page.decodeBatch()
 	if err != nil {
 		return nil, err
 	}
 	page.bodyBytes = batch.BodyBytes
+	return s.recorder.RecordPage(page.query, batch.Results, page.sent, page.received, page.isChecked), nil
+}
+
+// hasAnswer reports, during the window, whether decodePage will find an answer instead of a refusal.
+func (page *receivedPage) hasAnswer() bool {
+	if page.isUnchanged {
+		return page.confirmed.hasAnswer()
+	}
+	if page.encoded == nil {
+		return page.refusal == nil
+	}
+	_, err := page.decodeBatch()
+	return err == nil
+}
+
+// decodeBatch fails for a reply that counts as a refusal. It does not change page.
+func (page *receivedPage) decodeBatch() (*client.Batch, error) {
+	batch, err := page.encoded.Decode()
+	if err != nil {
+		return nil, err
+	}
 	if queryError := cmp.Or(batch.Errors...); queryError != nil {
 		return nil, queryError
 	}
@@ -89,7 +110,7 @@ func (s *sender) buildPageAnswer(page *receivedPage) (*check.Answer, error) {
 	if count := batch.Results[0].Coverage.Unavailable.Count(); count > 0 {
 		return nil, fmt.Errorf("%d stores are unavailable", count)
 	}
-	return s.recorder.RecordPage(page.query, batch.Results, page.sent, page.received, page.isChecked), nil
+	return batch, nil
 }
 
 // decodeSamples completes the samples of pages. No query may be in flight.

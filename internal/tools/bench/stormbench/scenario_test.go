@@ -73,7 +73,8 @@ func TestMondayReportsEachRole(t *testing.T) {
 		}
 	}
 	if report.Current.Count != 120 || report.Current.MaxMs <= 0 || report.Current.MaxMs >= toMilliseconds(currentTimeout) {
-		t.Errorf("got current_after_drain=%+v, expected 120 dashboards that became current", report.Current)
+		t.Errorf("got current_after_drain=%+v and the refusals %q, expected 120 dashboards that became current",
+			report.Current, report.Refusals)
 	}
 	if report.FeedDayCount == 0 || report.Queries[workload.Extract].Count == 0 {
 		t.Errorf("got feed_day_count=%d and the requests %+v, expected a feed and extracts",
@@ -90,7 +91,7 @@ func TestOracleFindsWrongBulkReads(t *testing.T) {
 	}
 	defer local.Close()
 	for _, query := range []*workload.Query{local.Model.BuildExtract(0), {Kind: workload.Changes}} {
-		if !local.sender.sendAndRecord(t.Context(), query, time.Now(), nil) {
+		if local.sender.sendAndRecord(t.Context(), query, time.Now(), nil).refusal != nil {
 			t.Fatal(listRefusals(local.sender.samples))
 		}
 	}

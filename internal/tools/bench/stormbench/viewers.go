@@ -54,7 +54,8 @@ func (w *window) runViewers(ctx context.Context, start, end time.Time, isFinishe
 			// Requests use ctx, so that every one has a latency and an answer to check.
 			for ; time.Until(due) <= 0 || storehost.SleepUntil(pageContext, due) == nil; due = getNextRefresh() {
 				isAfterDrain := w.isDrained.Load()
-				if w.sender.sendAndRecord(ctx, page, due, nil) && isAfterDrain {
+				timing := w.sender.sendAndRecord(ctx, page, due, nil)
+				if isAfterDrain && timing.refusal == nil && !open.isCurrent.Load() && timing.page.hasAnswer() {
 					open.isCurrent.Store(true)
 				}
 			}
