@@ -95,19 +95,48 @@ func (p *Packer) PackRow(vector *Vector, columns *ColumnList) Packed {
 
 // PackLanes packs up to PackedLanes lanes of axis, which is ByDay or BySlot. addSums adds some of columns to a vector.
 func (p *Packer) PackLanes(columns *ColumnList, axis Axis, laneCount int, addSums func(*Vector, *ColumnList)) Packed {
-	parts, isZero := columns.splitColumns(maxPackColumns), true
-	for index, part := range parts {
+	isZero := true
+	for _, part := range columns.splitColumns(maxPackColumns) {
 		p.vector.Reset(block.AllMeasures, laneCount*part.Width)
 		addSums(&p.vector, part)
-		isZero = isZero && p.vector.IsRangeZero(0, laneCount*part.Width)
-		if !isZero || index < len(parts)-1 {
-			p.encoder.addColumnPages(&p.vector, part, getLanePositions(axis))
+		isZero = !p.addColumnPages(part, laneCount, getLanePositions(axis)) && isZero
+	}
+	if isZero {
+		p.encoder.reset(0)
+		return Packed{}
+	}
+	return Packed{p.encoder.takeTrustedArray()}
+}
+
+// addColumnPages appends a page for each column of p.vector, and reports whether any has sums. Most lanes or most
+// columns are zero, so it gathers only the others.
+func (p *Packer) addColumnPages(list *ColumnList, laneCount int, positions *lanePositions) (hasSums bool) {
+	var lanes uint64
+	unions := make([]int64, len(list.columns))
+	for lane, position := range positions {
+		if first := int(position) * list.Width; int(position) < laneCount && !p.vector.IsRangeZero(first, len(unions)) {
+			lanes |= 1 << lane
+			for _, sums := range &p.vector.Sums {
+				for column, value := range sums[first:][:len(unions)] {
+					unions[column] |= value
+				}
+			}
 		}
 	}
-	if pages := p.encoder.takeTrustedArray(); !isZero {
-		return Packed{pages}
+	for column, union := range unions {
+		present, count := uint64(0), 0
+		for remaining := lanes; remaining != 0 && union != 0; remaining &= remaining - 1 {
+			values, index := &p.encoder.gathered[count], int(positions[bits.TrailingZeros64(remaining)])*list.Width+column
+			for measure := range values {
+				values[measure] = p.vector.Sums[measure][index]
+			}
+			if !values.IsEmpty() {
+				present, count = present|remaining&-remaining, count+1
+			}
+		}
+		p.encoder.addLanes(present, p.encoder.gathered[:count])
 	}
-	return Packed{}
+	return lanes != 0
 }
 
 func getLanePositions(axis Axis) *lanePositions {
