@@ -60,12 +60,14 @@ func (f *fixture) readCut(node *aggregator.Node) (id cut.ID, wait time.Duration)
 	return id, time.Since(start)
 }
 
-// Each node takes the fault in turn, so one of them is the sealer.
+// The first sealer differs between clusters. So each node takes the fault in turn, until one has been the sealer.
 func TestFaultOfTheSealerDelaysNoReadOfAnotherNode(t *testing.T) {
+	const maxClusterCount = 20 * aggregatorCount
 	delays := map[string]time.Duration{"killed": 0, "slow": 400 * time.Millisecond, "paused": 30 * time.Second}
 	for name, delay := range delays {
 		takeoverCount := 0
-		for faultyIndex := range aggregatorCount {
+		for index := 0; index < aggregatorCount || takeoverCount == 0 && index < maxClusterCount && !t.Failed(); index++ {
+			faultyIndex := index % aggregatorCount
 			t.Run(fmt.Sprint(name, ",agg-", faultyIndex), func(t *testing.T) {
 				runFixture(t, func(f *fixture) {
 					if f.readBesideFault(faultyIndex, &nodeFault{delay: delay}) {
