@@ -117,6 +117,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [A store is unavailable after a majority has visibly lost it](decisions/majority-loss.md)
 - [Only a gateway ends the unavailability after a loss](decisions/nested-epoch-margins.md)
 - [Cuts: answers without a barrier](decisions/cuts.md)
+- [Readers: queries at cuts](decisions/readers.md)
 - [A summary names its history](decisions/history-id.md)
 - [A sync record that replay can find behind any damage](decisions/wal-sync-record.md)
 - [Former replicas count only on evidence of a skipped move](decisions/skipped-move-evidence.md)

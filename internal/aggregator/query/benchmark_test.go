@@ -200,7 +200,7 @@ func BenchmarkPage(b *testing.B) {
 	runPages := func(b *testing.B, mix string, beforePage func(index int)) {
 		schedule := c.model.NewSchedule(mix, benchmarkToday, 1)
 		var durations []time.Duration
-		var total time.Duration
+		var total, readerTotal time.Duration
 		ownerPageCount := 0
 		for b.Loop() {
 			beforePage(len(durations))
@@ -219,6 +219,8 @@ func BenchmarkPage(b *testing.B) {
 			durations, total = append(durations, duration), total+duration
 			if testutil.ToFloat64(c.nodes[0].metrics.ownerQueries) > ownerCount {
 				ownerPageCount++
+			} else {
+				readerTotal += duration
 			}
 			if duration > *benchmarkSlowPage {
 				fmt.Println(duration, page.Describe())
@@ -229,6 +231,7 @@ func BenchmarkPage(b *testing.B) {
 		b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "p50-ms")
 		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
 		b.ReportMetric(100*float64(ownerPageCount)/float64(len(durations)), "%-with-owners")
+		b.ReportMetric(readerTotal.Seconds()*1000/float64(max(1, len(durations)-ownerPageCount)), "ms-without-owners")
 	}
 	c.publishHours(0, 1, 1) // Most pages are read beside the changes of an hour.
 	c.sealCuts()

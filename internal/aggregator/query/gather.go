@@ -19,6 +19,9 @@ import (
 const (
 	// hedgeInterval is the shortest time that an attempt runs alone, and the interval between decisions to hedge.
 	hedgeInterval = 3 * time.Millisecond
+	// busyHedgeDelay replaces it while over maxIdleRequestCount requests are in progress. The attempts that end between
+	// the two are mostly the expensive scans, and repeating them takes cores from other requests.
+	busyHedgeDelay, maxIdleRequestCount = 20 * time.Millisecond, 2
 	// maxHedgeBurst is the number of early hedges that can be sent at once.
 	maxHedgeBurst = 200
 	// maxHedgeBacklog is the local backlog above which the peers are presumed overloaded too, so a hedge only adds load.
@@ -119,7 +122,7 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 		},
 		IsFinal: (*shardResult).isFinal,
 		Combine: a.combineOutcomes,
-		Delay:   x.router.getHedgeDelay(),
+		Delay:   x.getFirstCheckDelay(),
 		Check: func() (progress hedge.Progress, _ time.Duration) {
 			cancelOnPanic(func() { progress = a.checkProgress() })
 			return progress, hedgeInterval
@@ -130,6 +133,13 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 		return &shardResult{refusal: cause}
 	}
 	return outcome
+}
+
+func (x *execution) getFirstCheckDelay() time.Duration {
+	if x.budget.CountInteractiveRequests() > maxIdleRequestCount {
+		return max(busyHedgeDelay, x.router.getHedgeDelay())
+	}
+	return x.router.getHedgeDelay()
 }
 
 func (a *attempt) executeOnNode(ctx context.Context) *shardResult {

@@ -97,6 +97,6 @@ func (s *ShardState) IsShownBy(cells *storage.ShardSnapshot) bool {
 
 // HasSameContent reports whether two summaries of one store, which may be nil, give the same answers.
 func HasSameContent(a, b *wire.Summary) bool {
-	return a == b || a != nil && b != nil &&
-		a.Version == b.Version && a.Epoch == b.Epoch && a.Digest == b.Digest && a.FinalRetirement == b.FinalRetirement
+	return a == b || a != nil && b != nil && a.Version == b.Version && a.Epoch == b.Epoch && a.Digest == b.Digest &&
+		a.HistoryId == b.HistoryId && a.FinalRetirement == b.FinalRetirement
 }

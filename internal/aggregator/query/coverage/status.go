@@ -126,7 +126,7 @@ func (s *Status) addStore(l *layout.Layout, index int32, code chain.StoreCode, s
 	}
 	s.Versions[index], s.FirstDays[index] = state.Summary.GetVersion(), int32(findFirstRecordedDay(store, state))
 	// A conflict, or an epoch past the accepted loss of a restore, changes the gaps without a new version.
-	hash := hashWords(int64(code), int64(s.Versions[index]))
+	hash := hashWords(int64(code), int64(s.Versions[index]), int64(state.Summary.GetDigest()), s.ReleasedThrough[index])
 	for gap := range slices.Chunk(s.gaps[gapStart:], gapWidth) {
 		hash = hashWords(int64(hash), int64(gap[1]), int64(gap[2]), int64(gap[3]))
 	}
