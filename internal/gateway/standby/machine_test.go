@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/standby"
 	"github.com/storesum/storesum/internal/vfs/memfs"
+	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/test/store/storetest"
 )
 
@@ -121,6 +123,30 @@ func TestFullDiskHandsOverToTheStandby(t *testing.T) {
 	})
 }
 
+func TestStandbyTakesOverFromAHungDisk(t *testing.T) {
+	runPaired(t, func(s *store, active, passive *machine) {
+		active.isDiskHung.Store(true)
+		active.isOffline.Store(true) // The uplink waits for the disk too.
+		time.Sleep(recoveryTimeout)
+		s.requireRefusal(active, "standby")
+		s.requireOneHistory(passive)
+	})
+}
+
+func TestMachineRefusesItselfAsPeer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		s.hasLoopbackPeer = true
+		s.machines[0].start(nil)
+		time.Sleep(takeoverTimeout)
+		err := s.machines[0].process.Load().exitError.Load()
+		if err == nil || !strings.Contains(fmt.Sprint(*err), "--peer is this gateway's own address") {
+			t.Error("Run has not returned the error about --peer")
+		}
+	})
+}
+
 func TestDamagedDirectoryTakesItsPeersCopy(t *testing.T) {
 	runPaired(t, func(s *store, active, passive *machine) {
 		passiveFiles, files := passive.kill().CopyAfterPowerLoss(nil), active.kill().CopyFiles()
@@ -159,6 +185,32 @@ func TestExcludedStandbyWaitsForTheReplaceTimeout(t *testing.T) {
 		s.requireSales(passive)
 		if s.adoptionCount == 0 {
 			s.Error("the excluded standby continues from its own directory")
+		}
+	})
+}
+
+// The returning process pairs before it learns of its exclusion, whose author no longer has the newest version either.
+func TestExcludedProcessRecoversAfterItsPeerHasLostItsDisk(t *testing.T) {
+	runPaired(t, func(s *store, active, passive *machine) {
+		s.allowsFencedDays.Store(true)
+		s.isPartitioned.Store(true)
+		active.isOffline.Store(true)
+		time.Sleep(recoveryTimeout)
+		s.requireSales(passive)
+		passive.kill()
+		passive.start(nil)
+		s.isPartitioned.Store(false)
+		s.waitUntilMirrored()
+		active.isOffline.Store(false)
+		s.advanceClock(time.Hour)
+		time.Sleep(recoveryTimeout)
+		state := s.waitUntilMirrored().process.Load().GetState()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		summary := s.central.State.Summary
+		if state.IsFenced || summary.GetReleasedThrough() < s.now.Add(-time.Hour).Unix() ||
+			!slices.ContainsFunc(summary.Gaps, func(gap *wire.Gap) bool { return gap.Reason == wire.Gap_GATEWAY_REPLACED }) {
+			s.Errorf("the state is %+v and the summary %v; expected no fence, a release and the loss's gap", state, summary)
 		}
 	})
 }
