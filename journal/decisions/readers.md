@@ -40,7 +40,7 @@ Six aggregators shared five cores, with 24,000 stores, 22 days and no storm. CPU
 | Sums from | Pages a second | CPU ms a page | Owners' scans | Refused |
 |---|---|---|---|---|
 | Owners at cuts, with their replica groups' sums | 185 | 14 | 35% | None |
-| Owners without those, and no part loaded | 185 offered | 30 | 74% | 326 of 3,135 requests |
+| Owners without those, and no part loaded | 149 of 185 | 31 | 74% | 326 of 3,135 requests |
 | Both parts, and owners for 45% of the pages | 377 | 8.6 | 22% | None |
 
 About 14% of the last row is probes and ticks, which do not grow with the pages. **The second row is what a node costs until its parts have loaded**, so it must stay unready meanwhile.
@@ -51,7 +51,7 @@ About 14% of the last row is probes and ticks, which do not grow with the pages.
 |---|---|
 | Tags, postings and limits from sums and caches of the chain's status, without a visit to each shard | Postings: 0.8% of the cluster's profile, then 0.3%. Hashing the stores: 0.4%, then too small to see. |
 | Lists of columns cached by themselves. The preset pages have over 120,000 distinct queries and 650 such lists, and the cache holds about 8,000 plans. | Planning: 7.6% of the benchmark, then 5.8% |
-| A tag skips the cohorts whose effect it has already hashed | 3.0%, then 2.2% |
+| A tag treats all cohorts that are behind, or have the whole range, as one | 3.0%, then 2.2% |
 | A block's rows get their flags once for all sides | `BuildResult`: 14.4%, then 12.1% |
 | A local cut is scanned without the contexts and timer of a hedge | Not timed. They were about 1%. |
 | A busy node hedges after 20 ms, not 3 | Not shown: the runs were too slow to be busy. They hedged 7% of the requests, and three of four hedges lost. |
@@ -69,7 +69,7 @@ One answer differs by design: a store that a cut marks unavailable has no state 
 
 ## What remains
 
-- Rankings under a product filter are two thirds of the owners' time, and heat maps under one an eighth.
+- Rankings under a product filter are about two thirds of the owners' time, and heat maps under one an eighth.
 - A shard without a quorum cannot be subtracted, so partial pages then take their categories from the owners of all other stores.
 - A node whose own reader lags for a second answers that the stores are unavailable. Before, it asked other replicas.
 - A request still allocates about 600 objects, its sets of stores among them.
