@@ -54,10 +54,17 @@ func TestDenseStormSizes(t *testing.T) {
 	if count != 500+model.ReturnsPerRelease {
 		t.Errorf("a live store sends %d cells, expected 500 and %d returns", count, model.ReturnsPerRelease)
 	}
-	findRound := func(version uint64) workload.Round {
-		return model.FindRound(workload.RoundKind{BacklogHours: workload.OfflineHours}, []uint64{version})
+	findRound := func(offlineVersion, liveVersion uint64) workload.Round {
+		versions := slices.Repeat([]uint64{liveVersion}, len(model.Catalog.Stores))
+		for store := range versions {
+			if model.IsOffline(chain.StoreCode(store)) {
+				versions[store] = offlineVersion
+			}
+		}
+		return model.FindRound(workload.RoundKind{BacklogHours: workload.OfflineHours}, versions)
 	}
-	if findRound(round.Offline) != round || findRound(round.Storm).Offline <= round.Single {
+	if findRound(round.Offline, round.Live) != round || findRound(round.Storm, round.Live).Offline <= round.Single ||
+		findRound(round.Offline, round.Storm).Offline <= round.Single {
 		t.Errorf("round %+v must last until its storm starts, and the next must follow it", round)
 	}
 }
