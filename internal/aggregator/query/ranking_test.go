@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/storesum/storesum/client/model"
@@ -41,6 +42,9 @@ func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
 					query.RefundBasis = cmp.Or(query.RefundBasis, "sale_date")
 					query.OrderBy += pick(g, "", "_change", "_change_bp", "_change_bp", "_previous", "_current_total",
 						"_total_change", "_total_change_bp")
+				}
+				if slices.Contains(additiveMeasures, query.OrderBy) && g.IntN(4) == 0 {
+					query.OrderBy += "_share_bp"
 				}
 				query.OrderBy = pick(g, "", "-") + query.OrderBy + pick(g, "", "", "_low", "_high")
 				whole := g.execute(0, query)

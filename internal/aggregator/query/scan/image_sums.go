@@ -76,7 +76,7 @@ func (m ImageSums) ScanGroup(s *Scanner, input *ReaderInput) error {
 	}
 	source.reader = sums.NewReader(s.checkLimits)
 	defer source.reader.Close()
-	if r := s.findRanking(p.Selection.StoreCount); r != nil {
+	if r := s.findRanking(p.Selection.StoreCount, true); r != nil {
 		return source.scanRanking(s, r, input)
 	}
 	if source.countLanes(s.Group) > maxImageLanes {

@@ -5,12 +5,12 @@ import (
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
-// resolveTop lets peers prune their tables if the query asks only for the first rows by a column. Each row must then
-// come from one node, and its value must not be a share of the total.
+// resolveTop lets scans leave out records if the query asks only for the first rows by a column. Each row must then come
+// from one node.
 func (s *measureSet) resolveTop(spec *querypb.Spec, output *Presentation) {
 	isLimited := output.orderBy != nil && output.limit < maxListedRows
 	isByStore := layout.DimensionSet(spec.Dimensions).Has(layout.DimensionStore)
-	if isLimited && output.orderBy.statistic != statisticShare && isByStore {
+	if isLimited && isByStore {
 		limit := uint32(output.offset + output.limit)
 		spec.Top = &querypb.Top{Column: s.namesByColumn[*output.orderBy], Descending: output.isDescending, Limit: limit}
 	}
@@ -20,8 +20,7 @@ func (s *measureSet) isValidTop(spec *querypb.Spec) bool {
 	column, found := s.columnsByName[spec.Top.GetColumn()]
 	hasComparison := !column.needsComparison() || column.comparison < len(listOffsets(spec))
 	return spec.Top == nil ||
-		found && hasComparison && column.statistic != statisticShare &&
-			spec.Top.Limit > 0 && spec.Top.Limit <= 2*maxListedRows
+		found && hasComparison && spec.Top.Limit > 0 && spec.Top.Limit <= 2*maxListedRows
 }
 
 // findTopRecords returns, by record, whether one of its rows can be among the plan's top rows. With several dimensions,
@@ -51,7 +50,9 @@ func (t *Table) PruneRecords() error {
 	if top == nil || len(t.records) <= minPrunedShare*int(top.Limit) {
 		return nil
 	}
-	if _, previous := t.plan.measures.columnsByName[top.Column].getSides(); previous.statistic == statisticPreviousTotal {
+	column := t.plan.measures.columnsByName[top.Column]
+	_, previous := column.getSides()
+	if column.statistic == statisticShare || previous.statistic == statisticPreviousTotal {
 		return nil // A row's value depends on the stores of other nodes. See evaluator.hasEarlierRange.
 	}
 	list := rowList{scratch: getScratch(), table: t}

@@ -26,10 +26,15 @@ type ranking struct {
 	limit        int
 	// operands is nil if step 1 cannot bound the keys.
 	operands *keyOperands
+	// total is what a share is a share of.
+	total int64
 }
 
 // isPlainValue reports whether no doubt changes the key of a store with sales.
-func (r *ranking) isPlainValue() bool { return r.outputColumn == outputColumn{measure: r.measure} }
+func (r *ranking) isPlainValue() bool {
+	return r.bound == boundNone && (r.statistic == statisticValue || r.statistic == statisticShare) &&
+		r.measure != comparedCount
+}
 
 // isRanking reports whether the group has one row for each store, and few of storeCount are among the top ones.
 func (g *Group) isRanking(storeCount int) bool {
@@ -38,14 +43,21 @@ func (g *Group) isRanking(storeCount int) bool {
 		p.dimensions == 1<<layout.DimensionStore && len(p.Spec.GroupedAttributes) == 0 && len(p.productGroups) == 1
 }
 
-// findRanking returns nil unless isRanking holds.
-func (g *Group) findRanking(storeCount int) *ranking {
+// findRanking returns nil unless isRanking holds. Only a scan of all selected stores can rank by a share, which needs
+// their total, and only without products: the share of a category can be null whatever its sales.
+func (g *Group) findRanking(storeCount int, hasAllStores bool) *ranking {
 	p := g.plans[0]
 	if !g.isRanking(storeCount) {
 		return nil
 	}
-	r := &ranking{p.measures.columnsByName[p.Spec.Top.Column], p.Spec.Top.Descending, int(p.Spec.Top.Limit), nil}
+	r := &ranking{
+		outputColumn: p.measures.columnsByName[p.Spec.Top.Column], isDescending: p.Spec.Top.Descending,
+		limit: int(p.Spec.Top.Limit),
+	}
 	r.operands = p.planKeyOperands(r)
+	if r.statistic == statisticShare && (!hasAllStores || p.hasProducts || !r.isPlainValue() || r.operands == nil) {
+		return nil
+	}
 	return r
 }
 
@@ -56,7 +68,7 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 		storeCount += len(input.Stores.Members)
 	}
 	if days.First <= days.Last {
-		t.ranking = g.findRanking(storeCount)
+		t.ranking = g.findRanking(storeCount, false)
 	}
 	if t.ranking == nil {
 		return t
@@ -112,13 +124,19 @@ func (s *Scanner) scanTotal(source Source, days cell.DayRange) error {
 
 // scanTopStores adds a record for each of the candidates among the shards of f.
 func (s *Scanner) scanTopStores(f *candidateFinder) error {
+	isShare := f.statistic == statisticShare
+	for position := 0; position < len(f.shards) && isShare; position++ {
+		if err := s.addToKeyTotal(f, position); err != nil {
+			return err
+		}
+	}
 	for position := range f.shards {
 		if err := s.readKeys(f, position); err != nil {
 			return err
 		}
 	}
 	f.rankStores(s.plans[0].Selection.GroupRanks)
-	if f.keepCandidates() > f.limit {
+	if f.keepCandidates() > f.limit && !isShare { // evaluateKeys has only the total of one shard.
 		if err := s.evaluateKeys(f); err != nil {
 			return err
 		}

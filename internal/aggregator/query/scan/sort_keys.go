@@ -77,6 +77,26 @@ func (p *Plan) planKeyOperands(r *ranking) *keyOperands {
 	return o
 }
 
+// startShard makes the selected stores of one shard those of readOperands.
+func (s *Scanner) startShard(f *candidateFinder, position int) {
+	shard := f.shards[position]
+	for index := range f.buffers {
+		f.buffers[index] = slices.Grow(f.buffers[index][:0], shard.StoreCount)[:shard.StoreCount]
+	}
+	s.source, s.lanes = f.selectStores(position, shard.All), lanes{axis: sums.ByStore, days: f.days, read: s.lanes.read}
+}
+
+// addToKeyTotal adds the values of one shard to f.total.
+func (s *Scanner) addToKeyTotal(f *candidateFinder, position int) error {
+	s.startShard(f, position)
+	sales, operands, err := s.readOperands(f, side{})
+	values := s.plans[0].computeKeyValues(f.ranking, f.buffers[2], sales, operands)
+	for store := range f.shards[position].All.IterateStores {
+		f.total += values[store]
+	}
+	return err
+}
+
 // readKeys adds the stores of one shard to f.stores, without some that follow the first exact rows so far.
 func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 	shard := f.shards[position]
@@ -89,10 +109,7 @@ func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 		}
 		return nil
 	}
-	for index := range f.buffers {
-		f.buffers[index] = slices.Grow(f.buffers[index][:0], shard.StoreCount)[:shard.StoreCount]
-	}
-	s.source, s.lanes = f.selectStores(position, shard.All), lanes{axis: sums.ByStore, days: f.days, read: s.lanes.read}
+	s.startShard(f, position)
 	if !f.isPlainValue() {
 		keys, err := s.readEarliestKeys(f)
 		for store := range shard.All.IterateStores {
@@ -102,6 +119,12 @@ func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 	}
 	sales, operands, err := s.readOperands(f, side{})
 	values := s.plans[0].computeKeyValues(f.ranking, f.buffers[2], sales, operands)
+	if f.statistic == statisticShare {
+		for store, value := range values {
+			f.buffers[3][store] = divideValues(value, f.total, basisPoints)
+		}
+		values = f.buffers[3]
+	}
 	for store := 0; err == nil; store++ {
 		store += findKeyWithin(values[store:], f.isDescending, f.first[0].key)
 		if store == len(values) {
