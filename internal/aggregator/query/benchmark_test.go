@@ -250,6 +250,30 @@ func BenchmarkPage(b *testing.B) {
 	})
 }
 
+// BenchmarkRanking repeats one query for the top stores of the chain, so that its sums stay in the processor's caches.
+func BenchmarkRanking(b *testing.B) {
+	c := loadBenchmarkChain(b)
+	c.maintainSums()
+	for _, filter := range c.listFilters()[:3] {
+		for _, order := range []string{"-sales_cents", "-average_basket_cents", "-sales_cents_change_bp_low"} {
+			for _, limit := range []int{20, 200} {
+				query := buildPanelQuery(model.DimensionStore, cell.DaysPerWeek, cell.DaysPerWeek, filter.Filter)
+				query.OrderBy, query.Limit = order, limit
+				if limit == 20 && !strings.Contains(order, "change") { // As for the heat map.
+					query.From, query.CompareDays, query.Columns = query.To, 0, []string{order[1:]}
+				}
+				b.Run(fmt.Sprint(filter.name, "/", order, "/", limit), func(b *testing.B) {
+					pprof.Do(b.Context(), pprof.Labels("page", b.Name()), func(context.Context) {
+						for range b.N {
+							c.executePage(&workload.Query{Batch: []model.Query{*query}})
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
 type namedFilter struct {
 	name string
 	model.Filter

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // A query without a limit reads every store in full, and is itself checked by TestQueriesMatchReference.
@@ -52,6 +53,30 @@ func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
 				top, rows := g.execute(0, query), formatRows(whole)
 				rows = rows[min(len(rows), query.Offset):min(len(rows), query.Offset+query.Limit)]
 				assertEqual(t, fmt.Sprint(formatRows(top), formatTotals(top)), fmt.Sprint(rows, formatTotals(whole)))
+			}
+		})
+	}
+}
+
+// The owners then return rows without a total, and the image reads no total either.
+func TestTopStoresTakeTheirTotalFromTheCohorts(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			g := newCohortGenerator(t, seed, nil)
+			g.refreshCohorts(0)
+			g.maintainParts()
+			g.waitForImage()
+			for range 20 {
+				query := &model.Query{
+					From: (g.last - pick[cell.Day](g, 0, 6, 27)).String(), To: g.last.String(), CompareDays: pick(g, 0, 7),
+					GroupBy: []string{model.DimensionStore}, Limit: pick(g, 1, 5), Bounds: true, RefundBasis: "sale_date",
+					OrderBy: pick(g, "-sales_cents", "net_cents", "-sales_cents_share_bp"),
+				}
+				query.Filter = pick(g, model.Filter{}, model.Filter{Department: []string{"d1"}},
+					model.Filter{Category: []string{"c2"}}, model.Filter{Region: []string{"east"}, Category: []string{"c1"}})
+				g.compareWithOwners(query)
 			}
 		})
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -233,4 +235,50 @@ func TestFailingLoadsAreReportedOnceAndEndTheWait(t *testing.T) {
 	if len(failures) != 1 || !errors.Is(failures[0], errLoadFailed) || !f.image.IsLoaded() {
 		t.Errorf("the failures are %v and IsLoaded is %t, expected one and true", failures, f.image.IsLoaded())
 	}
+}
+
+func TestLoadedHoursGainTheChangesThatWereAppliedMeanwhile(t *testing.T) {
+	f := newFixture(t, 9, 20)
+	f.loadHistory()
+	f.seal(false)
+	f.duringLoad = func() error {
+		f.releaseHours(func() {})
+		if e := f.task.getEntry(); e.sums != nil {
+			e.sums.applyThrough(e.version)
+		}
+		return nil
+	}
+	f.maintain()
+	f.requirePresets(100)
+}
+
+func TestCachedComparisonFollowsTheSalesOfAPastDay(t *testing.T) {
+	f := newFixture(t, 10, 9)
+	f.loadHistory()
+	f.requirePresets(50)
+	for store := range f.cells {
+		retractions := map[cell.Key]cell.Values{}
+		for key := range f.cells[store] {
+			if key.Day == f.today-9 {
+				retractions[key] = cell.Values{}
+			}
+		}
+		f.publish(store, retractions, proto.CloneOf(f.summaries[store])) // No day has another state.
+	}
+	f.seal(true)
+	f.requirePresets(200)
+}
+
+func TestEarlierViewFindsNoRowsOfAStoreThatBecameUnavailable(t *testing.T) {
+	f := newFixture(t, 11, 9)
+	f.loadHistory()
+	earlier := f.pin()
+	f.states[3].IsUnavailable = true
+	f.seal(true)
+	f.today -= 12 // Other days now need hours.
+	f.maintain()
+	for range 200 {
+		f.checkRead(earlier, f.drawRead(earlier, true))
+	}
+	f.requirePresets(50)
 }
