@@ -80,7 +80,7 @@ func (v *View) listLayerTimes(c *catalog, now int64) (times []int64) {
 // loadLayers gives the view in slot those of its layers that it lacks, and drops the others.
 func (p *Part) loadLayers(ctx context.Context, owners reader.Owners, slot int) error {
 	v, c := p.views[slot].Load(), p.getCatalog()
-	now, _ := p.getTime()
+	now := p.getTime().now
 	var layers []*layer
 	missingTimes := slices.DeleteFunc(v.listLayerTimes(c, now), func(instant int64) bool {
 		kept := v.findLayer(c.readClock(instant))
@@ -139,7 +139,7 @@ func (v *View) buildLayer(c clock, sections []*section) *layer {
 	merger := rowMergerPool.Get().(*rowMerger)
 	for index := range v.sources {
 		for _, m := range moves {
-			merger.addMove(&v.sources[index], v.members.cohorts, m)
+			merger.addMove(&v.sources[index], m)
 		}
 		merger.flushRows(&l.sources[index], &v.sources[index], v.members.cohorts, columnCount)
 	}
