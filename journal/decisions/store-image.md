@@ -16,7 +16,7 @@ In the preset mix, 61% of the pages have no product filter. Each page's heat map
 | What a frame carries | Each store's day states, as the sealer derives them; or its summary | The summary. States depend on the catalog and on the chain's time, and both change without a cut. The reader derives them, at about 10 µs for each release, so no edit invalidates the image. |
 | Pairing | Merge one store's runs of states at two offsets; or the owners' bitmaps | The bitmaps, built by the owners' code from a snapshot without cells. Runs would have repeated the rules of pairs, counts and left-out stores, and by our estimate take 5 ms for all stores. |
 | Views of earlier cuts | Copy changed columns; keep a log that reads add; or change in place, and let older views subtract | In place. Late returns touch every day of the correction window in every frame, so copies would take an estimated 140 to 350 MB a storm. A log slows every read of refunds. |
-| Totals | 8 bytes a value; or totals that restart every 16 days, in as few bytes as a column needs | The second: 51 kB a store at 800 days, against about 22. A late return then changes about 10 values, and not one for each later day. |
+| Totals | 8 bytes a value; or totals that restart every 16 days, in as few bytes as a column needs | The second: 51 kB a store at 800 days, against about 24. A late return then changes about 10 values, and not one for each later day. |
 | Hours | Columns by slot; or a row for each store-day | Rows. A comparison of 200 stores would take an estimated 10,000 cache misses in columns. |
 | Which hours | All, at 200 kB a store; those that queries have asked for; or those of the presets | The presets', and for a store that has stopped within a day, those of that day's pairs. Every untidy chain has such stores. |
 | A store becomes available again | Send its history in the frame; or load the shard again | Load again. It is rare, and a shard took about 0.1 s with 40 days. |
@@ -52,7 +52,7 @@ At 12,000 stores and 40 days, the last figure was 45% both idle and in a drain. 
 | Exact keys, in growing batches | 200 or 201 candidates, and 8 to 18 ms. Without products, `-sales_cents_change_bp_low` fell from 12.6 to 5.6 ms. |
 | A chain-wide index of left-out stores, which follows the cuts | 146 µs a page, then 35 in a drain |
 | Ranks looked up only for the stores that remain; unfinished pairs read by group | No gain above the noise for plain orders. The keys of a change fell from 4.1 to 3.3 ms. |
-| The total from the cohorts; shares ranked on the image | Not timed alone |
+| The total from the cohorts; shares ranked on the image; null keys for the stores without sums of an uncompared ranking | Not timed alone |
 | Prefetching a key's columns | None, so it was removed |
 
 ## Wrong guesses

@@ -44,6 +44,10 @@ func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
 					query.OrderBy += pick(g, "", "_change", "_change_bp", "_change_bp", "_previous", "_current_total",
 						"_total_change", "_total_change_bp")
 				}
+				if query.CompareDays == 0 && g.IntN(2) == 0 { // As for the dashboard's heat map.
+					query.Measures, query.Bounds = nil, false
+					query.Columns = []string{query.OrderBy, query.OrderBy + "_low"}[:1+g.IntN(2)]
+				}
 				if slices.Contains(additiveMeasures, query.OrderBy) && g.IntN(4) == 0 {
 					query.OrderBy += "_share_bp"
 				}

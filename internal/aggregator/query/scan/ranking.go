@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -78,8 +79,11 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 		stores := inputs[index].Stores
 		next := scanPartition{&inputs[index], layout.ClassStores{Stores: stores.All, SingleCount: len(stores.Members)}}
 		t.parts = append(t.parts, next)
-		t.Cost += g.estimatePart(sums.ByStore, days, &next) / time.Duration(1+len(g.plans[0].offsets))
 	}
+	// Estimating every shard would take 1% of a page, and none costs more than the one with the most stores.
+	largest := slices.MaxFunc(t.parts, func(a, b scanPartition) int { return a.SingleCount - b.SingleCount })
+	t.Cost = g.estimatePart(sums.ByStore, days, &largest) * time.Duration(len(inputs))
+	t.Cost /= time.Duration(1 + len(g.plans[0].offsets))
 	return t
 }
 

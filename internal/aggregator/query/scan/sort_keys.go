@@ -26,6 +26,9 @@ type keyOperands struct {
 	measures block.MeasureSet
 	// inputs holds the sums that go to measures.Sales, and to operand.
 	inputs [2][]keyInput
+	// isNullWithoutSums is set if a store without those sums has no row, or a null one: the query has no other measure,
+	// and no comparison that could prove a zero. Most stores lack a small category, and would all have to be evaluated.
+	isNullWithoutSums bool
 }
 
 // keyInput is one sum of a lane.
@@ -63,6 +66,7 @@ func (p *Plan) planKeyOperands(r *ranking) *keyOperands {
 	rowPlan.targets = slices.DeleteFunc(slices.Clone(p.targets), func(t columnTarget) bool { return t.group != 0 })
 	rowColumns := GroupPlans([]*Plan{&rowPlan})[0].columnPlan
 	o := &keyOperands{columns: rowColumns.columns, operand: operand}
+	o.isNullWithoutSums = len(p.offsets) == 0 && p.Spec.Measures&^(1<<measures.Sales|r.measure.inputs) == 0
 	for kind, transfers := range rowColumns.routes[0].transfers {
 		for _, in := range p.inputs[kind] {
 			for index, id := range [...]measures.ID{measures.Sales, operand.id} {
@@ -132,10 +136,12 @@ func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 		}
 		if shard.All.Contains(store) {
 			key, isExact := getSortKey(values[store], f.isDescending), sales[store]|operands[store] != 0
-			addStore(store, key, isExact)
 			if isExact {
 				f.first.addPosition(rowPosition{key, math.MaxUint32})
+			} else if f.operands.isNullWithoutSums {
+				key = nullKey
 			}
+			addStore(store, key, isExact)
 		}
 	}
 	return err

@@ -49,7 +49,7 @@ var errUnknownChanges = errors.New("the changes of the store image between two c
 // listAvailableStores returns the stores of which the image has the cells at c.
 func listAvailableStores(c *reader.OwnedCut) (stores sums.Bitmap) {
 	for store, code := range c.Sums.Cells.GetStoreCodes() {
-		if !c.Cut.GetStore(code).IsUnavailable {
+		if !c.Cut.GetStoreAt(code, store).IsUnavailable {
 			stores.Add(store)
 		}
 	}
@@ -93,7 +93,7 @@ func appendSummaries(output []byte, base, next *reader.OwnedCut) (_ []byte, err 
 	}
 	output = appendBitmap(output, sums.AppendFirstIndexes(nil, len(codes)).Subtract(listAvailableStores(next)))
 	for store := 0; store < len(codes) && err == nil; store++ {
-		state, summary := next.Cut.GetStore(codes[store]), s.Cells.GetSummary(store)
+		state, summary := next.Cut.GetStoreAt(codes[store], store), s.Cells.GetSummary(store)
 		if state.IsUnavailable || base != nil && hasSameSummary(base, store, summary, state.Conflict) {
 			continue
 		}
@@ -114,7 +114,7 @@ func hasSameSummary(base *reader.OwnedCut, store int, summary *wire.Summary, con
 	if store >= len(codes) || base.Sums.Cells.GetSummary(store) != summary {
 		return false
 	}
-	old := base.Cut.GetStore(codes[store]).Conflict
+	old := base.Cut.GetStoreAt(codes[store], store).Conflict
 	return old == conflict || old != nil && conflict != nil && *old == *conflict
 }
 
@@ -143,7 +143,7 @@ func readSummaries(d *encoding.Decoder) *section {
 func (*Image) AppendChanges(output []byte, base, next *reader.OwnedCut) ([]byte, error) {
 	available := listAvailableStores(next)
 	for store := range available.IterateStores {
-		if base.Cut.GetStore(next.Sums.Cells.GetStoreCodes()[store]).IsUnavailable {
+		if base.Cut.GetStoreAt(next.Sums.Cells.GetStoreCodes()[store], store).IsUnavailable {
 			return output, errUnknownChanges
 		}
 	}
