@@ -5,8 +5,8 @@ import (
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
-// resolveTop lets scans leave out records if the query asks only for the first rows by a column. Each row must then come
-// from one node.
+// resolveTop lets scans leave out records if the query asks only for the first rows by a column. Each row must then
+// come from one node.
 func (s *measureSet) resolveTop(spec *querypb.Spec, output *Presentation) {
 	isLimited := output.orderBy != nil && output.limit < maxListedRows
 	isByStore := layout.DimensionSet(spec.Dimensions).Has(layout.DimensionStore)
