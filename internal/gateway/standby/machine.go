@@ -118,7 +118,9 @@ type view struct {
 	// guard is nil unless a service is starting or running, and service unless one is running.
 	guard   *Guard
 	service *Service
-	health  Health
+	// isSteppingDown tells a copy of the view that guard has a stepDownCause, which only a mutex's holder may read.
+	isSteppingDown bool
+	health         Health
 	// peerError is the last failure of an offer or a stream, and stepDownCause that of the last service.
 	peerError, stepDownCause error
 	// changed is closed and replaced after each change.
@@ -126,7 +128,7 @@ type view struct {
 }
 
 func (v *view) canConfirm() bool {
-	return v.service != nil && v.guard.stepDownCause == nil && v.member.GetConfirmation() != pairing.Never
+	return v.service != nil && !v.isSteppingDown && v.member.GetConfirmation() != pairing.Never
 }
 
 // NewMachine recovers the directory, and returns a standby that does nothing until Run.
@@ -216,6 +218,7 @@ func (m *Machine) updateView(change func(*view)) {
 	defer m.viewMutex.Unlock()
 	v, previous, previousService := &m.view, m.view.member, m.view.service
 	change(v)
+	v.isSteppingDown = v.guard != nil && v.guard.stepDownCause != nil
 	if v.guard != nil && v.canConfirm() == (v.guard.waitCount.Load()%2 == 1) {
 		v.guard.waitCount.Add(1)
 	}
