@@ -40,6 +40,7 @@ func startEnrolledPair(t *testing.T) (*processFixture, [2]*localcluster.Machine)
 	second.Relay.BundleDirectory = second.Gateway.BundleDirectory
 	requireNoError(t, os.CopyFS(second.Gateway.BundleDirectory, os.DirFS(first.BundleDirectory)))
 	requireNoError(t, pair.Start(p.ctx))
+	requireNoError(t, pair.WaitUntilMirrored(p.ctx))
 	return p, pair.Machines
 }
 
@@ -76,20 +77,19 @@ func TestProcedureForALostPairedMachineRevokesIt(t *testing.T) {
 	requireNoError(t, survivor.Start(p.ctx))
 	p.waitForHealth("S0", func(health client.StoreHealth) bool { return health.IsConnected })
 
-	survivor.Kill(false) // The lost machine then takes over.
+	survivor.Kill(false) // The lost machine then tries to take over, which needs the aggregators.
 	requireNoError(t, lost.Start(p.ctx))
-	var status struct {
-		Connected bool
-		LastError string `json:"sync_error"`
-	}
-	requireNoError(t, localcluster.WaitUntil(p.ctx, func() (err error) {
-		err = lost.Gateway.Client.Call(p.ctx, http.MethodGet, "/v1/status", nil, &status)
-		if err == nil && !status.Connected && !strings.Contains(status.LastError, "revoked") {
-			err = errors.New("the lost machine has no answer from an aggregator: " + status.LastError)
+	requireNoError(t, localcluster.WaitUntil(p.ctx, func() error {
+		var state struct{ Role, Reason string }
+		if err := lost.Gateway.Client.Call(p.ctx, http.MethodGet, "/v1/role", nil, &state); err != nil {
+			return err
 		}
-		return err
+		if state.Role != "standby" {
+			t.Fatalf("the lost machine has role=%q, expected standby", state.Role)
+		}
+		if !strings.Contains(state.Reason, "revoked") {
+			return errors.New("the lost machine has no answer from an aggregator: " + state.Reason)
+		}
+		return nil
 	}))
-	if status.Connected {
-		t.Error("the lost machine syncs")
-	}
 }
