@@ -26,6 +26,9 @@ type keyOperands struct {
 	measures block.MeasureSet
 	// inputs holds the sums that go to measures.Sales, and to operand.
 	inputs [2][]keyInput
+	// isNullWithoutSums is set if a store without those sums has no row, or a null one: the query has no other measure,
+	// and no comparison that could prove a zero. Most stores lack a small category, and would all have to be evaluated.
+	isNullWithoutSums bool
 }
 
 // keyInput is one sum of a lane.
@@ -63,6 +66,7 @@ func (p *Plan) planKeyOperands(r *ranking) *keyOperands {
 	rowPlan.targets = slices.DeleteFunc(slices.Clone(p.targets), func(t columnTarget) bool { return t.group != 0 })
 	rowColumns := GroupPlans([]*Plan{&rowPlan})[0].columnPlan
 	o := &keyOperands{columns: rowColumns.columns, operand: operand}
+	o.isNullWithoutSums = len(p.offsets) == 0 && p.Spec.Measures&^(1<<measures.Sales|r.measure.inputs) == 0
 	for kind, transfers := range rowColumns.routes[0].transfers {
 		for _, in := range p.inputs[kind] {
 			for index, id := range [...]measures.ID{measures.Sales, operand.id} {
@@ -77,6 +81,26 @@ func (p *Plan) planKeyOperands(r *ranking) *keyOperands {
 	return o
 }
 
+// startShard makes the selected stores of one shard those of readOperands.
+func (s *Scanner) startShard(f *candidateFinder, position int) {
+	shard := f.shards[position]
+	for index := range f.buffers {
+		f.buffers[index] = slices.Grow(f.buffers[index][:0], shard.StoreCount)[:shard.StoreCount]
+	}
+	s.source, s.lanes = f.selectStores(position, shard.All), lanes{axis: sums.ByStore, days: f.days, read: s.lanes.read}
+}
+
+// addToKeyTotal adds the values of one shard to f.total.
+func (s *Scanner) addToKeyTotal(f *candidateFinder, position int) error {
+	s.startShard(f, position)
+	sales, operands, err := s.readOperands(f, side{})
+	values := s.plans[0].computeKeyValues(f.ranking, f.buffers[2], sales, operands)
+	for store := range f.shards[position].All.IterateStores {
+		f.total += values[store]
+	}
+	return err
+}
+
 // readKeys adds the stores of one shard to f.stores, without some that follow the first exact rows so far.
 func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 	shard := f.shards[position]
@@ -89,10 +113,7 @@ func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 		}
 		return nil
 	}
-	for index := range f.buffers {
-		f.buffers[index] = slices.Grow(f.buffers[index][:0], shard.StoreCount)[:shard.StoreCount]
-	}
-	s.source, s.lanes = f.selectStores(position, shard.All), lanes{axis: sums.ByStore, days: f.days, read: s.lanes.read}
+	s.startShard(f, position)
 	if !f.isPlainValue() {
 		keys, err := s.readEarliestKeys(f)
 		for store := range shard.All.IterateStores {
@@ -102,6 +123,12 @@ func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 	}
 	sales, operands, err := s.readOperands(f, side{})
 	values := s.plans[0].computeKeyValues(f.ranking, f.buffers[2], sales, operands)
+	if f.statistic == statisticShare {
+		for store, value := range values {
+			f.buffers[3][store] = divideValues(value, f.total, basisPoints)
+		}
+		values = f.buffers[3]
+	}
 	for store := 0; err == nil; store++ {
 		store += findKeyWithin(values[store:], f.isDescending, f.first[0].key)
 		if store == len(values) {
@@ -109,10 +136,12 @@ func (s *Scanner) readKeys(f *candidateFinder, position int) error {
 		}
 		if shard.All.Contains(store) {
 			key, isExact := getSortKey(values[store], f.isDescending), sales[store]|operands[store] != 0
-			addStore(store, key, isExact)
 			if isExact {
 				f.first.addPosition(rowPosition{key, math.MaxUint32})
+			} else if f.operands.isNullWithoutSums {
+				key = nullKey
 			}
+			addStore(store, key, isExact)
 		}
 	}
 	return err
