@@ -18,6 +18,7 @@ A chain-wide page passed a read barrier on each replica group, received each sha
 | A part serves a whole group of queries or none. | Sums over all shards cannot be divided. | |
 | If no replica serves a shard, the batch starts again without it. | A part may already have counted that shard in another query. | Marking it unavailable in place, as before, would give two panels different stores. |
 | An owner waits up to 200 ms for a cut. | A quorum can confirm one first, and a sub-query needs all 24 shards of a group. | Refusing at once can fail on all three replicas. A storm with a kill had 1 failover in 3,477 requests. |
+| A bulk scan keeps its cuts for 10 s. | It can queue for 4 s, and a cut is released after 2. In a storm, the second round would repeat the whole batch three times. That is by reading. | Pins for every batch, as before |
 | Multi-day cells send their ranges to owners. | Only stored data of old gateways has them. | An index of them in each frame |
 | Restored stores are subtracted with their owners' sums. | One store that had not reconnected sent every query of categories to the owners of all stores. | Omitting them from the cuts: the catalog decides who is restored, and can change without a cut. |
 

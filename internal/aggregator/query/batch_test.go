@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
@@ -76,6 +77,19 @@ func TestBatchIsOneSnapshotWhenAStoreChangesBetweenRounds(t *testing.T) {
 		assertRows(t, batch.Results[2], "[S0 9 1]", fmt.Sprintf("[S1 9 %d]", expectedSales))
 		assertEqual(t, int(batch.Versions[1]), expectedSales/10)
 	}
+}
+
+func TestLongScanKeepsItsCutsForTheNextRound(t *testing.T) {
+	c, query := newLoadedCluster(t, 5)
+	c.nodes[0].Coordinator = c.newCoordinator(&interceptingNode{c.nodes[0], sync.OnceFunc(func() {
+		c.setSales(1, 20)
+		c.sealCuts()
+		c.releaseOldCuts()
+	})})
+	for _, node := range c.nodes {
+		node.longScanCost = 4 * time.Nanosecond
+	}
+	assertRows(t, c.executeBatch(0, 0, buildHeatMapQueries(query)...).Results[2], "[S0 9 1]", "[S1 9 10]")
 }
 
 func TestTagChangesWithAnythingThatTheAnswerDependsOn(t *testing.T) {

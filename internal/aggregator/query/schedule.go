@@ -68,6 +68,9 @@ func (x *execution) scanShards(ctx context.Context, owned []ownedShard) (*shardR
 	if err == nil && len(long.units) > 0 {
 		err = x.reservation.ReserveBulk(long.cost)
 	}
+	for index := 0; index < len(owned) && err == nil && len(long.units) > 0; index++ {
+		x.reader.RetainCut(owned[index].code, owned[index].state.Cut)
+	}
 	if err == nil {
 		err = x.runQueue(ctx, short, result.sums, &permit)
 	}

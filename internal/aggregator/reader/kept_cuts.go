@@ -21,6 +21,9 @@ import (
 // publicationTimeout bounds the wait for a cut that this replica has yet to publish. A quorum can confirm one first.
 const publicationTimeout = 200 * time.Millisecond
 
+// retentionTime covers the longest queue of bulk work, and a scan.
+const retentionTime = 10 * time.Second
+
 // ErrCutNotKept means that a replica has released a cut, has not published it, or has no sums of it under the layout.
 var ErrCutNotKept = errors.New("the replica does not have the cut")
 
@@ -28,6 +31,8 @@ var ErrCutNotKept = errors.New("the replica does not have the cut")
 type keptCut struct {
 	cut   *cut.Cut
 	state *coverage.ShardState
+	// retainedUntil is nil, or the time before which a release is deferred.
+	retainedUntil atomic.Pointer[time.Time]
 	// mutex orders the updates of sums.
 	mutex sync.Mutex
 	sums  atomic.Pointer[keptSums]
@@ -74,18 +79,18 @@ func (k *keptCuts) findCut(shard chain.ShardCode, id cut.ID) *keptCut {
 	return nil
 }
 
-// replaceCut removes the cut with the id of c, and appends added unless that is nil.
-func (k *keptCuts) replaceCut(c *cut.Cut, added *keptCut) {
+// replaceCut takes removed from the cuts of shard, and appends added. Either may be nil.
+func (k *keptCuts) replaceCut(shard chain.ShardCode, removed, added *keptCut) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	cuts := slices.DeleteFunc(slices.Clone(k.listCuts(c.Shard)), func(kept keptEntry) bool { return kept.id == c.ID })
+	cuts := slices.DeleteFunc(slices.Clone(k.listCuts(shard)), func(kept keptEntry) bool { return kept.keptCut == removed })
 	if added != nil {
-		cuts = append(cuts, keptEntry{c.ID, added})
+		cuts = append(cuts, keptEntry{added.cut.ID, added})
 	}
 	old, next := cmp.Or(k.current.Load(), &keptList{}), &keptList{}
-	next.byShard = make([][]keptEntry, max(len(old.byShard), int(c.Shard)+1))
+	next.byShard = make([][]keptEntry, max(len(old.byShard), int(shard)+1))
 	copy(next.byShard, old.byShard)
-	next.byShard[c.Shard] = cuts
+	next.byShard[shard] = cuts
 	k.current.Store(next)
 	if old.isReplaced != nil {
 		close(old.isReplaced)
@@ -123,12 +128,31 @@ func (r *Reader) KeepCut(c *cut.Cut) error {
 	kept := &keptCut{cut: c, state: coverage.NewShardState(c, cells, previous)}
 	r.node.AdvanceSums(c.Shard)
 	r.refreshSums(r.node.GetLayout(), kept)
-	r.kept.replaceCut(c, kept)
+	r.kept.replaceCut(c.Shard, r.kept.findCut(c.Shard, c.ID), kept)
 	return nil
 }
 
 // ReleaseCut implements cut.Data.
-func (r *Reader) ReleaseCut(c *cut.Cut) { r.kept.replaceCut(c, nil) }
+func (r *Reader) ReleaseCut(c *cut.Cut) {
+	kept := r.kept.findCut(c.Shard, c.ID)
+	if kept == nil {
+		return
+	}
+	release := func() { r.kept.replaceCut(c.Shard, kept, nil) }
+	if end := kept.retainedUntil.Load(); end != nil && time.Now().Before(*end) {
+		time.AfterFunc(time.Until(*end), release)
+	} else {
+		release()
+	}
+}
+
+// RetainCut defers the release of a cut, so that it outlasts a long scan and serves the batch's next round. It has no
+// effect on a release that is already deferred.
+func (r *Reader) RetainCut(shard chain.ShardCode, id cut.ID) {
+	if kept := r.kept.findCut(shard, id); kept != nil {
+		kept.retainedUntil.Store(new(time.Now().Add(retentionTime)))
+	}
+}
 
 // getOwnedCut returns nil unless kept has sums under l.
 func (r *Reader) getOwnedCut(l *layout.Layout, kept *keptCut) *OwnedCut {

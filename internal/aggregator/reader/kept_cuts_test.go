@@ -31,6 +31,19 @@ func TestKeptCutFollowsTheSumsWhileTheyShowIt(t *testing.T) {
 	assertEqual(t, errors.Is(err, ErrCutNotKept), true)
 }
 
+func TestRetainedCutOutlastsItsRelease(t *testing.T) {
+	n := newTestNode(t, "a")
+	synctest.Test(t, func(t *testing.T) {
+		c := n.keepCut(1)
+		n.RetainCut(0, c.ID)
+		n.ReleaseCut(c)
+		time.Sleep(retentionTime - time.Millisecond)
+		assertEqual(t, n.IsKept(0, c.ID), true)
+		time.Sleep(2 * time.Millisecond)
+		assertEqual(t, n.IsKept(0, c.ID), false)
+	})
+}
+
 func TestOwnerWaitsOnlyForACutThatItHasNotPassed(t *testing.T) {
 	n := newTestNode(t, "a")
 	synctest.Test(t, func(t *testing.T) {

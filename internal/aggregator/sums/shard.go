@@ -21,7 +21,7 @@ var ErrRebuilding = errors.New("damaged sums are being rebuilt")
 
 const (
 	// maxOverlayChangeBytes bounds the changes of one period that Advance adds to its overlay, and so the time for which
-	// it holds up the read barrier. Larger changes get a new base.
+	// it holds up a cut. Larger changes get a new base.
 	maxOverlayChangeBytes = 8 << 20
 	// maxRecoveryChangeBytes replaces it on a node that is copying its stores, and whose peers answer meanwhile.
 	maxRecoveryChangeBytes = 64 << 10
