@@ -83,7 +83,7 @@ func (k *keptCuts) findCut(shard chain.ShardCode, id cut.ID) *keptCut {
 func (k *keptCuts) replaceCut(shard chain.ShardCode, removed, added *keptCut) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	cuts := slices.DeleteFunc(slices.Clone(k.listCuts(shard)), func(kept keptEntry) bool { return kept.keptCut == removed })
+	cuts := slices.DeleteFunc(slices.Clone(k.listCuts(shard)), func(e keptEntry) bool { return e.keptCut == removed })
 	if added != nil {
 		cuts = append(cuts, keptEntry{added.cut.ID, added})
 	}
