@@ -29,8 +29,8 @@ Its storm has one hour of each store, and no backlog. 40 days have no earlier ce
 
 The rest of such a page took about 0.6 ms: its rows, its left-out stores and its coverage. One page in 370 needed owners, for hours over four weeks or for a cohort that does not exist.
 
-On six real nodes with 2,400 stores, a kill, a rolling restart and a Monday morning gave no wrong answer. No node loaded anything during the storms. A restarted node copied a peer's sums in 0.7 to 4.9 s, and a build took 3 to 8.
-No cluster of 24,000 stores was run for this entry.
+On six real nodes with 2,400 stores, a kill, a rolling restart and a Monday morning gave no wrong answer. No node loaded anything during the measured storms. A restarted node copied a peer's sums in 0.7 to 4.9 s. A build took 3 to 8, and up to 19 in the background.
+The Monday's set-up, which sends three days at once, caused one load whose reason the log did not yet give. The set-up of a week's backlog timed out on that machine. No cluster of 24,000 stores was run for this entry.
 
 ## Decisions
 
@@ -105,6 +105,8 @@ CPU for one storm:
 - We expected the varints to be the cost of staging. It was the fresh memory for the decoded rows.
 - A greedy choice of cohorts took a small attribute value first, and then needed cohorts without series. The choice now prefers series.
 - Hours were divided by calendar, as for owners, which left some chains with several time zones without cohorts. Calendars with equal labels on the query's days now count as one.
+- A load that could wait ran on threads of a low priority, under the context of its first requester. In an upgrade test at a load average of 260, peers then missed heartbeats, and each cancelled request failed the build for all readers, again and again.
+  We infer that starved threads held up the runtime. Such a load now sleeps between its tasks, and only the node's end cancels a build.
 
 ## Tests
 

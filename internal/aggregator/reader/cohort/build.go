@@ -12,7 +12,6 @@ import (
 
 	"github.com/sourcegraph/conc/panics"
 
-	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/reader"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
@@ -76,7 +75,7 @@ func (p *Part) ServeLoad(ctx context.Context, cuts []*reader.OwnedCut, request [
 func (p *Part) serveSums(ctx context.Context, states []*shardState, d *decoder) ([]byte, error) {
 	c := states[0].catalog
 	s, err := d.readShape(c)
-	isUrgent := d.readUint() == uint64(budget.Interactive)
+	isUrgent := d.readBool()
 	if err := cmp.Or(err, d.finish()); err != nil {
 		return nil, err
 	}
@@ -93,7 +92,9 @@ func (p *Part) serveSums(ctx context.Context, states []*shardState, d *decoder) 
 	b := shared.(*build)
 	b.isUrgent.CompareAndSwap(false, isUrgent)
 	if !isRunning {
-		recovered := panics.Try(func() { b.err = b.buildGroup(ctx) })
+		// Other readers may wait for the build, and this one may ask again, so only the node's end cancels it.
+		buildContext := *cmp.Or(p.lifetime.Load(), &ctx)
+		recovered := panics.Try(func() { b.err = b.buildGroup(buildContext) })
 		b.err = cmp.Or(recovered.AsError(), b.err)
 		close(b.isDone)
 		if b.err != nil {
@@ -183,17 +184,11 @@ func (b *build) buildGroup(ctx context.Context) error {
 	tasks := make([]func(*builder) error, len(packed))
 	for index := range tasks {
 		tasks[index] = func(worker *builder) (err error) {
-			class := budget.Bulk
-			if b.isUrgent.Load() {
-				class = budget.Interactive
-			}
-			class.RunAtPriority(func() {
-				packed[index], err = worker.buildSums(s, &s.sources[index/cohortCount], index%cohortCount, inputs)
-			})
+			packed[index], err = worker.buildSums(s, &s.sources[index/cohortCount], index%cohortCount, inputs)
 			return err
 		}
 	}
-	if err := runTasks(ctx, tasks, budget.Interactive); err != nil {
+	if err := runTasks(ctx, tasks, b.isUrgent.Load); err != nil {
 		return err
 	}
 	b.reply = appendAllSums(appendUints(nil, b.id), packed)

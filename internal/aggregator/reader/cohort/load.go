@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/reader"
 	"github.com/storesum/storesum/internal/cell"
@@ -110,16 +109,16 @@ const (
 
 // loadGeneration replaces the current view with one of a new generation. The old one serves until then.
 func (p *Part) loadGeneration(
-	ctx context.Context, owners reader.Owners, c *catalog, today cell.Day, class budget.Class,
+	ctx context.Context, owners reader.Owners, c *catalog, today cell.Day, isUrgent bool,
 ) (LoadSource, error) {
 	s := newShape(c, today)
 	if len(s.sources) == 0 {
 		return NoLoad, fmt.Errorf("today=%s has no presets", today)
 	}
 	defer p.endLoad(false)
-	source, err := FromPeer, p.copyView(ctx, owners, c, s, class)
+	source, err := FromPeer, p.copyView(ctx, owners, c, s, isUrgent)
 	if err != nil {
-		source, err = FromReplicas, p.buildView(ctx, owners, c, s, class)
+		source, err = FromReplicas, p.buildView(ctx, owners, c, s, isUrgent)
 	}
 	if err != nil {
 		return NoLoad, err
@@ -130,9 +129,9 @@ func (p *Part) loadGeneration(
 }
 
 // buildView sets the incoming view from a build of each group.
-func (p *Part) buildView(ctx context.Context, owners reader.Owners, c *catalog, s *shape, class budget.Class) error {
+func (p *Part) buildView(ctx context.Context, owners reader.Owners, c *catalog, s *shape, isUrgent bool) error {
 	p.endLoad(false) // No frame is recorded during the builds.
-	request := appendUints(appendShape([]byte{sumsRequest}, s), int(class))
+	request := appendUints(appendShape([]byte{sumsRequest}, s), convertToInt(isUrgent))
 	builds, err := loadFromGroups(ctx, owners, c, p.listCuts(), request)
 	if err != nil {
 		return err
@@ -146,12 +145,12 @@ func (p *Part) buildView(ctx context.Context, owners reader.Owners, c *catalog, 
 	if err != nil {
 		return err
 	}
-	return p.setIncomingView(ctx, s, class, cuts, changes, builds)
+	return p.setIncomingView(ctx, s, isUrgent, cuts, changes, builds)
 }
 
 // setIncomingView reads the sections that lead to cuts from changes, and then the packed sums from replies.
 func (p *Part) setIncomingView(
-	ctx context.Context, s *shape, class budget.Class, cuts []cut.ID, changes, replies []*groupReply,
+	ctx context.Context, s *shape, isUrgent bool, cuts []cut.ID, changes, replies []*groupReply,
 ) error {
 	var sections []*section
 	for _, reply := range changes {
@@ -161,7 +160,7 @@ func (p *Part) setIncomingView(
 		}
 		sections = append(sections, added...)
 	}
-	packed, err := s.mergeReplies(ctx, replies, class)
+	packed, err := s.mergeReplies(ctx, replies, isUrgent)
 	if err != nil {
 		return err
 	}

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sourcegraph/conc/panics"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
-	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
@@ -26,22 +26,29 @@ type builder struct {
 	totals sums.Vector
 }
 
+// maxTaskDelay bounds the time for which runTasks ignores a cancellation.
+const maxTaskDelay = time.Second
+
 var builderPool = sync.Pool{New: func() any { return new(builder) }}
 
-// runTasks runs tasks on half of the cores.
-func runTasks(ctx context.Context, tasks []func(*builder) error, class budget.Class) error {
+// runTasks runs tasks on half of the cores or, unless isUrgent is set, on about half of one. It sleeps in between for
+// that: a thread of a low priority can starve while it holds up the runtime, and so the node's heartbeats.
+func runTasks(ctx context.Context, tasks []func(*builder) error, isUrgent func() bool) error {
 	workers, ctx := errgroup.WithContext(ctx)
+	workerCount := max(1, cores.GetCount()/2)
 	var nextIndex atomic.Int64
-	for range max(1, cores.GetCount()/2) {
+	for range workerCount {
 		workers.Go(func() (err error) {
 			recovered := panics.Try(func() {
-				class.RunAtPriority(func() {
-					b := builderPool.Get().(*builder)
-					for index := nextIndex.Add(1) - 1; int(index) < len(tasks) && err == nil; index = nextIndex.Add(1) - 1 {
-						err = cmp.Or(ctx.Err(), tasks[index](b))
+				b := builderPool.Get().(*builder)
+				for index := nextIndex.Add(1) - 1; int(index) < len(tasks) && err == nil; index = nextIndex.Add(1) - 1 {
+					start := time.Now()
+					err = cmp.Or(ctx.Err(), tasks[index](b))
+					if !isUrgent() {
+						time.Sleep(min(time.Since(start)*time.Duration(2*workerCount-1), maxTaskDelay))
 					}
-					builderPool.Put(b)
-				})
+				}
+				builderPool.Put(b)
 			})
 			return cmp.Or(recovered.AsError(), err)
 		})
@@ -116,7 +123,7 @@ func appendAllSums(reply []byte, packed [][]byte) []byte {
 }
 
 // mergeReplies returns the sum of the packed sums in replies, by source and cohort.
-func (s *shape) mergeReplies(ctx context.Context, replies []*groupReply, class budget.Class) ([][]packedSums, error) {
+func (s *shape) mergeReplies(ctx context.Context, replies []*groupReply, isUrgent bool) ([][]packedSums, error) {
 	packed := make([][]packedSums, len(s.sources))
 	var tasks []func(*builder) error
 	for index := range s.sources {
@@ -141,7 +148,7 @@ func (s *shape) mergeReplies(ctx context.Context, replies []*groupReply, class b
 			return nil, err
 		}
 	}
-	return packed, runTasks(ctx, tasks, class)
+	return packed, runTasks(ctx, tasks, func() bool { return isUrgent })
 }
 
 // mergeSums returns the sum of terms, which are results of packSums.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/sourcegraph/conc"
 
-	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/reader"
@@ -64,6 +63,8 @@ type Part struct {
 	catalogs     recentCatalogs
 	// frameTime is when the last frame arrived, in Unix nanoseconds.
 	frameTime atomic.Int64
+	// lifetime is the context of Maintain, once that has been called.
+	lifetime atomic.Pointer[context.Context]
 	// builds holds a *build by its shape and shards.
 	builds sync.Map
 	// recentTime is nil unless Maintain is running. Reading the chain's time for each frame would cost 0.2 ms.
@@ -215,7 +216,7 @@ func (p *Part) Refresh(ctx context.Context, owners reader.Owners) (LoadSource, e
 	today := p.getTime().today
 	err := p.completeView(ctx, owners, servingSlot)
 	if reason, _ := l.checkView(p.views[servingSlot].Load(), c, today); reason != "" || err != nil {
-		return p.loadGeneration(ctx, owners, c, today, budget.Interactive)
+		return p.loadGeneration(ctx, owners, c, today, true)
 	}
 	p.views[servingSlot].Load().applyAllMoves()
 	return NoLoad, nil
@@ -231,6 +232,7 @@ func (p *Part) completeView(ctx context.Context, owners reader.Owners, slot int)
 
 // Maintain implements reader.Part.
 func (p *Part) Maintain(ctx context.Context, owners reader.Owners) {
+	p.lifetime.Store(&ctx)
 	defer p.recentTime.Store(nil)
 	var group conc.WaitGroup
 	defer group.Wait()
@@ -337,18 +339,13 @@ func (l *loader) loadIfDue(ctx context.Context) {
 		}
 		return
 	}
-	// Owners answer what the view cannot, so at a low priority their scans would starve the load that ends them.
-	class := budget.Bulk
-	if !isUsable {
-		class = budget.Interactive
-	}
 	if time.Since(l.endTime) > maxLoadDelay {
 		l.delay = 0
 	}
 	l.isLoading.Store(!isUsable && (l.delay == 0 || l.isLoading.Load()))
 	start := time.Now()
 	today = l.readTime().today // At a start, the last frames may have come after the recent time.
-	source, err := l.loadGeneration(ctx, l.owners, c, today, class)
+	source, err := l.loadGeneration(ctx, l.owners, c, today, !isUsable)
 	l.endTime, l.unreachableTime, l.delay = time.Now(), time.Time{}, min(max(2*l.delay, maintenanceInterval), maxLoadDelay)
 	if l.delay > unreachableTimeout {
 		l.isLoading.Store(false)

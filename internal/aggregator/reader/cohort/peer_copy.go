@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/cut"
 	"github.com/storesum/storesum/internal/aggregator/reader"
 	"github.com/storesum/storesum/internal/aggregator/sums"
@@ -31,7 +30,7 @@ func (c *catalog) listShards() []chain.ShardCode {
 
 // copyView sets the incoming view from that of a replica of the first shard.
 func (p *Part) copyView(
-	ctx context.Context, owners reader.Owners, c *catalog, s *shape, class budget.Class,
+	ctx context.Context, owners reader.Owners, c *catalog, s *shape, isUrgent bool,
 ) (err error) {
 	cuts, reply := p.startRecording(), &groupReply{shards: c.listShards()}
 	if len(reply.shards) == 0 || int(slices.Max(reply.shards)) >= len(cuts) {
@@ -45,7 +44,7 @@ func (p *Part) copyView(
 	for _, shard := range reply.shards {
 		cuts[shard] = cut.ID{Incarnation: reply.readUint(), Sequence: reply.readUint()}
 	}
-	return p.setIncomingView(ctx, s, class, cuts, []*groupReply{reply}, []*groupReply{reply})
+	return p.setIncomingView(ctx, s, isUrgent, cuts, []*groupReply{reply}, []*groupReply{reply})
 }
 
 // canBeCopied reports whether v, which may be nil, has all sums of s under c.
@@ -91,7 +90,7 @@ func (p *Part) serveCopy(ctx context.Context, d *decoder) (reply []byte, _ error
 			return nil
 		}
 	}
-	if err := runTasks(ctx, tasks, budget.Interactive); err != nil {
+	if err := runTasks(ctx, tasks, func() bool { return true }); err != nil {
 		return nil, err
 	}
 	return appendAllSums(reply, packed), nil
