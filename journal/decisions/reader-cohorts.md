@@ -7,7 +7,7 @@ Each scan also moved the sums to its own snapshots. In a storm at 24,000 stores,
 
 With [cuts](cuts.md), a shard changes at most four times a second, and one sealer sends each change to all nodes. The question was what to send, and how a node stays exact between cuts.
 
-All figures are from a machine with a load average of 70 to 100 on 32 cores, one run each. CPU times are from profiles of this command, which has one node, 48 shards and 15 cuts of each in a storm:
+All figures are from a machine with a load average of 70 to 200 on 32 cores, one run each. CPU times are from profiles of this command, which has one node, 48 shards and 15 cuts of each in a storm:
 
 ```sh
 go test ./internal/aggregator/query -run '^$' -bench Page -benchtime 9000x -drain-pages 3000 -only-cohorts \
@@ -30,7 +30,11 @@ Its storm has one hour of each store, and no backlog. 40 days have no earlier ce
 The rest of such a page took about 0.6 ms: its rows, its left-out stores and its coverage. One page in 370 needed owners, for hours over four weeks or for a cohort that does not exist.
 
 On six real nodes with 2,400 stores, a kill, a rolling restart and a Monday morning gave no wrong answer. No node loaded anything during the measured storms. A restarted node copied a peer's sums in 0.7 to 4.9 s. A build took 3 to 8, and up to 19 in the background.
-The Monday's set-up, which sends three days at once, caused one load whose reason the log did not yet give. The set-up of a week's backlog timed out on that machine. No cluster of 24,000 stores was run for this entry.
+The Monday's set-up, which sends three days at once, caused one load whose reason the log did not yet give. No cluster of 24,000 stores was run for this entry.
+
+A week's backlog of a quarter of the stores drained in 12.7 s, with six nodes on four cores and no load of sums. Its set-up, in which all other stores send a week at once, is the worst case that we saw.
+It took 65 s, and 44% of one node's CPU went to these sections, mostly to merging the same logged rows for each offset. On three cores at a load average of 150 it timed out after 3 minutes, since no cut was confirmed in time.
+The chain's time moved by a week, so every node then loaded anyway. We did not compare that with the groups.
 
 ## Decisions
 
@@ -116,6 +120,7 @@ a patch between two frames, a store that returns to its region, and an unavailab
 
 ## Left open
 
+- A section is on the path of an ack, and nothing limits its logged changes. A sealer cannot tell that no reader will use it.
 - A store that changes its cohorts leaves those to the owners until the next load. A patch could move its history instead.
 - A frame that reads over 4 million sums, as in an import, makes every node load. Repeated loads back off to one a minute.
 - A reader holds the replies of all groups while it adds them. At 16 groups and two years, that may be 2 GB. *Estimated*
