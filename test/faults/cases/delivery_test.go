@@ -173,7 +173,7 @@ func TestAckFromBeforeWipeArrivesAfterIt(t *testing.T) {
 	var delayed []*wire.PeerMessage
 	var delayedAckCount, newIncarnationCount, probeCount atomic.Int64
 	f.proxy.SetFilter(func(sourceID, targetID string, message proto.Message) bool {
-		peerMessage := message.(*wire.PeerMessage)
+		peerMessage, _ := message.(*wire.PeerMessage)
 		hasVersion2 := slices.ContainsFunc(peerMessage.GetStatus().GetEntries(), func(e *wire.Entry) bool {
 			return e.Version == 2 && e.Ready
 		})
@@ -200,14 +200,14 @@ func TestAckFromBeforeWipeArrivesAfterIt(t *testing.T) {
 
 	f.requireNoError(wiped.Wipe())
 	f.proxy.SetFilter(func(sourceID, targetID string, message proto.Message) bool {
-		peerMessage := message.(*wire.PeerMessage)
+		peerMessage, _ := message.(*wire.PeerMessage)
 		if probe := peerMessage.GetProbe(); probe != nil && sourceID == coordinator.ID && targetID == wiped.ID {
 			probeCount.Add(1)
 			if probe.KnownIncarnation != 0 && probe.KnownIncarnation != delayed[0].Incarnation {
 				newIncarnationCount.Add(1)
 			}
 		}
-		return !carriesDelta(message) && peerMessage.Incarnation != delayed[0].Incarnation
+		return !carriesDelta(message) && peerMessage.GetIncarnation() != delayed[0].Incarnation
 	})
 	f.requireNoError(wiped.Start())
 	f.waitForCount("probes of the new incarnation", &newIncarnationCount, 1)
