@@ -62,7 +62,7 @@ func (h *cutHost) SendFrame(readerIDs []string, base cut.ID, c *cut.Cut) {
 		onDelivered = func() { h.fullFrames.Delete(key) }
 	}
 	encodeData := h.data.PlanFrame(base, c)
-	h.frames.addTask(func() {
+	h.frames.addTask(h.lag.trackTask(func() {
 		h.node.config.Budget.RunIngest(func() {
 			data, err := encodeData()
 			if err == nil {
@@ -73,7 +73,7 @@ func (h *cutHost) SendFrame(readerIDs []string, base cut.ID, c *cut.Cut) {
 				h.node.config.Logger.Error("cannot send the frame of a cut", "shard", c.Shard, "error", err)
 			}
 		})
-	})
+	}))
 }
 
 func (h *cutHost) distributeFrame(readerIDs []string, frame *wire.CutFrame, onDelivered func()) error {

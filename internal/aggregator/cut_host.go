@@ -20,6 +20,7 @@ type cutHost struct {
 	data cut.Data
 	// Acks wait for both pools, and each has a bounded number of tasks for each shard.
 	publications, frames *workerPool
+	lag                  lagMeter
 	// fullFrames has a fullFrameKey for each full frame that has yet to reach its reader.
 	fullFrames sync.Map
 }
@@ -89,10 +90,10 @@ func (h *cutHost) PublishStates(shard chain.ShardCode, states []cut.StoreState, 
 }
 
 func (h *cutHost) startPublication(publish, done func()) {
-	h.publications.addTask(func() {
+	h.publications.addTask(h.lag.trackTask(func() {
 		h.node.config.Budget.RunIngest(publish)
 		h.node.queueUpdate(done)
-	})
+	}))
 }
 
 func (h *cutHost) ReleaseCut(c *cut.Cut) { h.data.ReleaseCut(c) }

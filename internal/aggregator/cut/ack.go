@@ -12,6 +12,17 @@ import (
 // ackTimeout bounds the waits of abandoned requests. It exceeds a takeover whose barrier times out.
 const ackTimeout = 3 * time.Second
 
+// lateAckDelay, plus four round trips, is twice the wait of an ack whose commit has just missed a cut.
+const lateAckDelay = 2 * maxCutInterval
+
+// HasLateAcks reports whether the cuts of any shard have fallen behind its commits.
+func (n *Node) HasLateAcks(roundTrip time.Duration) bool {
+	lateDeadline := n.GetTime() + ackTimeout - lateAckDelay - 4*roundTrip
+	return slices.ContainsFunc(n.shards, func(sh *shard) bool {
+		return sh.replica != nil && len(sh.replica.acks.waits) > 0 && sh.replica.acks.waits[0].deadline < lateDeadline
+	})
+}
+
 // ackQueue holds the replies to gateways that wait for a cut.
 //
 // Invariant A3: a reply is sent only once a confirmed cut has its effect. By V1 and A1, each later answer has it too.

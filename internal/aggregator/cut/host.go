@@ -58,8 +58,8 @@ type Config struct {
 	Replica Replica
 	// MaxStagedBytes bounds the frames that wait for each shard.
 	MaxStagedBytes int
-	// GetTime reads a monotonic clock, and GetRoundTrip estimates the longest one to another node. Only timeouts depend on
-	// them.
+	// GetTime reads a monotonic clock, and GetRoundTrip estimates the longest one to another node, with the work that a
+	// cut takes there. Only timeouts depend on them.
 	GetTime, GetRoundTrip func() time.Duration
 	// GetRandom returns a number that no node has used, and not 0.
 	GetRandom func() uint64
