@@ -46,11 +46,11 @@ func (m *Machine) getSilenceTimeout() time.Duration {
 func (m *Machine) getOfferTimeout() time.Duration { return min(m.getSilenceTimeout(), maxOfferTimeout) }
 
 func (m *Machine) sendFrame(c *connection, payload []byte) error {
-	return c.writeFrame(m.getView().health.Time, payload)
+	return writeFrame(c, m.getView().health.Time, payload)
 }
 
 func (m *Machine) receiveFrame(c *connection) ([]byte, error) {
-	manualTime, payload, err := c.readFrame()
+	manualTime, payload, err := readFrame(c, &c.buffer)
 	if !manualTime.IsZero() {
 		_ = m.SetManualClock(manualTime) // Only a standby with a manual clock needs it.
 	}

@@ -145,7 +145,7 @@ func (t *Transport) acceptPeer(writer http.ResponseWriter, request *http.Request
 	return &connection{Conn: tls.Server(socket, t.tlsConfig)}
 }
 
-func (c *connection) writeFrame(manualTime time.Time, payload []byte) error {
+func writeFrame(writer io.Writer, manualTime time.Time, payload []byte) error {
 	var unixTime int64
 	if !manualTime.IsZero() {
 		unixTime = manualTime.UnixNano()
@@ -154,17 +154,17 @@ func (c *connection) writeFrame(manualTime time.Time, payload []byte) error {
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(payload)))
 	const maxFirstWriteBytes = 4 << 10 // A small frame is one packet, and a large one is not copied.
 	split := min(len(payload), maxFirstWriteBytes)
-	_, err := c.Write(append(header, payload[:split]...))
+	_, err := writer.Write(append(header, payload[:split]...))
 	if err == nil && split < len(payload) {
-		_, err = c.Write(payload[split:])
+		_, err = writer.Write(payload[split:])
 	}
 	return err
 }
 
-// readFrame returns a payload that is valid until the next call.
-func (c *connection) readFrame() (manualTime time.Time, payload []byte, err error) {
+// readFrame returns a payload that is valid until the next call with buffer.
+func readFrame(reader io.Reader, buffer *[]byte) (manualTime time.Time, payload []byte, err error) {
 	var header [frameHeaderBytes]byte
-	if _, err := io.ReadFull(c, header[:]); err != nil {
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return manualTime, nil, err
 	}
 	if unixTime := int64(binary.LittleEndian.Uint64(header[:])); unixTime != 0 {
@@ -174,7 +174,7 @@ func (c *connection) readFrame() (manualTime time.Time, payload []byte, err erro
 	if size > mirror.MaxBatchBytes {
 		return manualTime, nil, fmt.Errorf("a frame has %d bytes; expected at most %d", size, mirror.MaxBatchBytes)
 	}
-	c.buffer = slices.Grow(c.buffer[:0], size)[:size]
-	_, err = io.ReadFull(c, c.buffer)
-	return manualTime, c.buffer, err
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	_, err = io.ReadFull(reader, *buffer)
+	return manualTime, *buffer, err
 }
