@@ -73,3 +73,4 @@ The last large run had 600 new seeds, 2,782 takeovers and 120,376 checks of an e
 Of 1,000 new seeds, 13 failed. In 11 the model was wrong: it lost the central state and then the disks in one step, which is a documented disclosure, or it synced between a delivery and its release.
 Two remain, and fail before the deletion too. In seed 1549, `settle` releases an open hour in a lost push, and later sales fold that hour again. In seed 1661, a resubmitted conflict conflicts again after two damaged logs, and its day stays flagged.
 Another 1,000 seeds had three failures, whose shrunk histories also fail before the deletion. Seed 3041 is like 1661. In 3242 and 3330, an import's sale is too old and its day is cleared, so its return counts on its own day, where the oracle does not expect it.
+In those two the oracle was wrong, since a return of an unrecorded sale is unlinked. Seeds 1549 and 3041 are in `testdata/known_bugs`. Neither has a wrong exact figure. Seed 1661 passed when it was run again; I did not trace why.

@@ -160,6 +160,7 @@ func (r *runner) importTransactions(transactions []*Transaction, cutSale *Transa
 		return false
 	} else if len(report.Rejected) > 0 { // Retention has deleted the day of the sale.
 		r.excuseDays(GetDay(transactions[0].Time), GetDay(transactions[0].Time))
+		transactions = unlinkReturns(transactions)
 	}
 	for _, t := range transactions {
 		r.journal, r.received[t] = append(r.journal, t), true
@@ -173,6 +174,16 @@ func (r *runner) importTransactions(transactions []*Transaction, cutSale *Transa
 		r.sendTotals(day)
 	}
 	return true
+}
+
+// unlinkReturns returns copies of transactions whose sale no gateway can record. Its returns count on their own days.
+func unlinkReturns(transactions []*Transaction) (unlinked []*Transaction) {
+	for _, t := range transactions {
+		copied := *t
+		copied.OriginalKey = ""
+		unlinked = append(unlinked, &copied)
+	}
+	return unlinked
 }
 
 // sendTotals closes day with the tills' own totals.

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"testing"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	. "github.com/storesum/storesum/test/store/storetest"
 )
 
@@ -81,6 +82,18 @@ func TestSavedHistoriesKeepEveryProperty(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) { checkSavedHistory(t, path) })
+	}
+}
+
+func TestSuccessorFoldsNoHourAgainThatALostSettleReleased(t *testing.T) {
+	if !knownbug.ExpectFailure(t, `second_fold: too_few_shoppers`) {
+		checkSavedHistory(t, "testdata/known_bugs/lost_settle_of_an_open_hour.json")
+	}
+}
+
+func TestResubmissionEndsAConflictAfterTwoDamagedLogs(t *testing.T) {
+	if !knownbug.ExpectFailure(t, `sequence 4 is not in GET /v1/rejected`) {
+		checkSavedHistory(t, "testdata/known_bugs/resubmitted_conflict_after_two_damaged_logs.json")
 	}
 }
 
