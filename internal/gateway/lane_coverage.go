@@ -109,6 +109,7 @@ func (e *engine) refreshLaneCoverage() {
 	maps.DeleteFunc(e.state.Lanes.ClearedThrough, func(day cell.Day, since int64) bool {
 		return day < e.getDay(through) && (e.state.Lanes.CoveredDays.contains(day) || e.isCoveredBetween(day, since, through))
 	})
+	gaps[wire.Gap_MISSING_LANE].addAll(e.listUndeliveredGaps(e.getDay(e.builder.recordingSince)))
 	days := e.selectLaneDays(e.getDay(e.builder.recordingSince), e.getDay(through-1))
 	days.removeAll(e.state.Lanes.CoveredDays)
 	for day := range days.iterateDays {

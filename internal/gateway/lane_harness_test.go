@@ -21,6 +21,8 @@ type testOutbox struct {
 	losses     []lane.Span
 	// confirmations is aligned with lines in the outbox of a relay, and otherwise empty.
 	confirmations []lane.Confirmation
+	// isRelay reports two copies even without confirmations.
+	isRelay bool
 	// watchedID is that of a line whose id a watcher has derived.
 	watchedID string
 	// hasFileSource makes it the outbox of a relay that watches files, and hasDerivedIDs marks all its lines.
@@ -64,6 +66,9 @@ func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport 
 	header.Version, header.Losses, header.Except = lane.Version, o.losses, o.downtimes
 	if len(o.confirmations) > 0 {
 		header.Confirmations, header.CopyCount = o.confirmations[header.First:], 2
+	}
+	if o.isRelay {
+		header.CopyCount = 2
 	}
 	header.IsSignOff, header.HasFileSource = through.After(s.clock.now), o.hasFileSource
 	lines := encodeLines(s.t, o.lines[header.First:])

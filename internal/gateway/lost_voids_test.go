@@ -3,21 +3,26 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // The aggregators learn of the refusal only with the next release.
 func TestTotalsWithoutACountEndNoGapOfARefusedVoidAfterATakeover(t *testing.T) {
-	for takeoverTime, hasCopy := range map[time.Duration]bool{directPostTime + 40*time.Minute: true, 2 * oneDay: false} {
+	for _, test := range []struct {
+		takeoverTime time.Duration
+		hasCopy      bool
+	}{{directPostTime + 40*time.Minute, true}, {directPostTime + 40*time.Minute, false}, {2 * oneDay, false}} {
 		s := newSyncedLaneStore(t)
 		s.postDirectly(newVoid("void", firstLaneSaleID, directPostTime))
-		s.reportUntil(takeoverTime, s.a, s.b)
+		s.reportUntil(test.takeoverTime, s.a, s.b)
 		s.syncAsNewProcess()
-		s.replaceAt(takeoverTime+time.Minute, hasCopy)
+		s.replaceAt(test.takeoverTime+time.Minute, test.hasCopy)
 		s.reportUntil(3*oneDay, s.a, s.b)
 		s.closeWithTotals(0, 4000, 0, 40)
 		s.closeWithTotals(1, 4000, 0, 40)
 		if !s.isFlagged(0) {
-			t.Errorf("takeoverTime=%s: day 0 is exact without its void", takeoverTime)
+			t.Errorf("%+v: day 0 is exact without its void", test)
 		}
 	}
 }
@@ -49,5 +54,23 @@ func TestCountWithAWaitingVoidEndsTheGapsOfLostRejections(t *testing.T) {
 			s.requireGaps("")
 			s.requireUnverifiedDays("")
 		})
+	}
+}
+
+func TestTotalsOfAWatchedDayWithoutACountEndNoFlagOfALostRefusedVoid(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is exact without its void`) {
+		return
+	}
+	s := newSyncedLaneStore(t)
+	s.a.hasFileSource = true
+	s.postDirectly(newVoid("void", firstLaneSaleID, directPostTime))
+	s.reportUntil(directPostTime+40*time.Minute, s.a, s.b)
+	s.syncAsNewProcess()
+	s.recoverAt(directPostTime + 41*time.Minute)
+	s.reportUntil(3*oneDay, s.a, s.b)
+	s.closeWithTotals(0, 4000, 0, 40)
+	s.closeWithTotals(1, 4000, 0, 40)
+	if !s.isFlagged(0) {
+		t.Error("day 0 is exact without its void")
 	}
 }

@@ -206,10 +206,17 @@ func (e *engine) addWaitingGaps() {
 // replay lacks what the lost disk had from imports and operators, and can judge a line in another way.
 func (e *engine) hasEvidence(day cell.Day, waitingVoidCount int64) bool {
 	if totals := e.state.ControlTotals[day]; totals.canVerify() {
-		return !e.state.Recovery.OutdatedTotalDays.contains(day) && e.compareControlTotals(day, waitingVoidCount) == nil
+		return (totals.TransactionCount != nil || !e.mayLackRefusedVoid(day)) &&
+			!e.state.Recovery.OutdatedTotalDays.contains(day) && e.compareControlTotals(day, waitingVoidCount) == nil
 	}
 	return !e.hasLossGap(day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) &&
 		e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
+}
+
+// mayLackRefusedVoid reports whether a lost disk may have refused the direct post of a void of day. No lane replays it,
+// and a till's amounts may omit it. A watcher sends a count whenever its files can have voids, and otherwise has none.
+func (e *engine) mayLackRefusedVoid(day cell.Day) bool {
+	return e.state.AdoptedVersion != 0 && e.hasLanes(day) && !e.state.Watched.Days.contains(day)
 }
 
 // discardOutdatedEvidence follows a new transaction of day from member.

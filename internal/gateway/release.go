@@ -48,6 +48,7 @@ func (e *engine) readRunTime() clockReading {
 	reading := e.clock.readTime()
 	e.recordRestart()
 	e.clock.downtimes = e.buffer.SetDowntimes(e.clock.downtimes)
+	e.deferUndeliveredCloses(reading.now)
 	if !slices.Equal(e.state.Downtimes, e.clock.downtimes) {
 		e.state.Downtimes, e.needsCheckpoint = slices.Clone(e.clock.downtimes), true
 	}

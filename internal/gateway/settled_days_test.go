@@ -162,6 +162,7 @@ func TestTotalsOfASalesDayEndNoGapOfALostReportedReturn(t *testing.T) {
 	s.requireGaps("rejected_transactions 1..1, rejected_transactions 3..3")
 	s.recoverAt(4*oneDay + 12*time.Hour)
 	s.closeWithTotals(1, 4000, 0, 40)
+	s.closeWithCount(1, 40)
 	s.tradeDays(5, 5)
 	s.closeWithCount(4, 40)
 	s.requireGaps("rejected_transactions 1..1, rejected_transactions 3..3")

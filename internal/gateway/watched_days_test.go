@@ -65,8 +65,14 @@ func TestDayOfALaneWithFilesIsUnverifiedUntilItsTotalsAgree(t *testing.T) {
 			s.syncAsNewProcess()
 			s.tradeInBothLanes(2*oneDay + 10*time.Hour)
 			s.reportUntil(3*oneDay+8*time.Hour, s.a, s.b)
-			s.closeAsRelay(0, 40)
-			s.closeAsRelay(2, 40)
+			closeDay := func(offset int) {
+				s.closeAsRelay(offset, 40)
+				if !s.a.hasFileSource { // After a loss, only a watched day needs no count.
+					s.closeWithCount(offset, 40)
+				}
+			}
+			closeDay(0)
+			closeDay(2)
 			s.requireFlaggedDays(1, 1)
 			if s.a.hasFileSource {
 				s.requireAwaitedTotals(1)
@@ -78,7 +84,7 @@ func TestDayOfALaneWithFilesIsUnverifiedUntilItsTotalsAgree(t *testing.T) {
 			if !s.hasGapOnDay(1) {
 				t.Error("day 1 is no gap, although its totals differ")
 			}
-			s.closeAsRelay(1, 40)
+			closeDay(1)
 			for offset := range 3 {
 				s.requireExactSales(offset, 40)
 			}

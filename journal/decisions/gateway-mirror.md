@@ -85,12 +85,27 @@ Without a current copy, lanes are no evidence. That removed the outboxes' doubts
 | A resolution must outlast a relay's repeated delivery, with no loss. | The resolved lines stay, on the disk only. |
 
 The cost falls on a store with lanes and no standby. After a lost disk it needs totals for the window, and its replay can bring back resolved rejections and void bookings that the verdicts used to settle.
-A refused direct void that no release has listed is lost with the disk, and totals without `transaction_count` do not show it.
+A refused direct void that no release has listed is lost with the disk, and totals without `transaction_count` do not show it. So after an adoption, a day with lanes now needs that count.
+Requiring it of watched days too left a store whose files have no voids, and whose totals have no count, unverified for good. They are exempt, which is a known issue.
+A refunded void that the replay books as a cancellation stays one too. Both bookings are valid for such a void, net sales are equal, and a flag for each day with one could never end.
 A direct post that fails on a disk which returns errors can reach neither disk, and then has no flag.
 
 Two `store-failover` runs of 200 faults each posted one or two sales late. They were late uploads at a relay that had lost its disk, and waited behind its replay of over 100,000 lines: seconds, which are hours of the simulated clock.
-A day closes although a lane is missing. Extending the late window for such a lane would end that; I did not try it.
+One of those days was answered as exact without them. See [a relay's late window](#a-relays-late-window).
 
 With 551,100 sales in batches of 5,000 on a loaded machine, a pair accepted 48,000 and 54,000 a second, and a single gateway 53,000. Fifteen seconds later the active gateway had 67 and 77 MB resident, a single one 57 and 65, and the standby 41.
 
 With `--silent-failures`, seed 4 leaves days `missing_lane`, with and without the mirror. A relay that is killed while its peer has just restarted or is isolated cannot vouch for its absence.
+
+## A relay's late window
+
+A claim covers the time at which a lane confirmed a line, and not the line's date. A relay that had claimed midnight made its day covered, and could then confirm a late upload of that day. The day closed by the clock, as exact.
+
+| Option | Result |
+|---|---|
+| A gap until the relay claims the late window | No wrong answer, but the sale is posted late, and two days are then exact only together. |
+| Keep the day open without a bound | A dead relay withholds that day's reserve for ever. |
+| Close by the claims instead of the clock | A loss discards the claims, which would open closed days again. |
+| Extend the window as a downtime does, for a lag of up to 12 hours, and then the gap | Chosen. Downtimes are already saved and mirrored, so no format changes. |
+
+A till's outbox counts only while its last batch had no claim. Otherwise each till that is switched off after midnight would delay the close. A sale that such a till appends later, with an earlier date, is a late sale.

@@ -3,6 +3,8 @@ package privacy
 import (
 	"slices"
 	"time"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // Downtime is an interval, in Unix seconds, in which the gateway was not running.
@@ -25,6 +27,17 @@ func (b *Buffer) SetDowntimes(downtimes []Downtime) []Downtime {
 // now. The days that had ended by then are closed.
 func (b *Buffer) findLateWindowStart(now time.Time) time.Time {
 	return b.subtractRunningTime(now, b.catalog.GetLateWindow()+GracePeriod)
+}
+
+// FindDeferral reports whether a run at now would be the first to close day, and returns the shortest downtime that
+// keeps the day open in that run.
+func (b *Buffer) FindDeferral(day cell.Day, now time.Time) (deferral Downtime, isClosing bool) {
+	_, dayEnd := b.calendar.GetDayBounds(day)
+	if b.HasClosed(day) || !b.getClosedDays(now).contains(day) {
+		return Downtime{}, false
+	}
+	overdue := b.findLateWindowStart(now).Sub(dayEnd)
+	return Downtime{Start: max(b.subtractRunningTime(now, overdue+time.Second).Unix(), b.lastRunAt), End: now.Unix()}, true
 }
 
 // findIdleStart returns the instant from which the gateway had run for IdleTimeout when the last hour closed. A store
