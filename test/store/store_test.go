@@ -86,15 +86,17 @@ func TestSavedHistoriesKeepEveryProperty(t *testing.T) {
 }
 
 func TestSuccessorFoldsNoHourAgainThatALostSettleReleased(t *testing.T) {
-	if !knownbug.ExpectFailure(t, `second_fold: too_few_shoppers`) {
-		checkSavedHistory(t, "testdata/known_bugs/lost_settle_of_an_open_hour.json")
+	if knownbug.ExpectFailure(t, `second_fold: too_few_shoppers`) {
+		return
 	}
+	checkSavedHistory(t, "testdata/known_bugs/lost_settle_of_an_open_hour.json")
 }
 
 func TestResubmissionEndsAConflictAfterTwoDamagedLogs(t *testing.T) {
-	if !knownbug.ExpectFailure(t, `sequence 4 is not in GET /v1/rejected`) {
-		checkSavedHistory(t, "testdata/known_bugs/resubmitted_conflict_after_two_damaged_logs.json")
+	if knownbug.ExpectFailure(t, `sequence 4 is not in GET /v1/rejected`) {
+		return
 	}
+	checkSavedHistory(t, "testdata/known_bugs/resubmitted_conflict_after_two_damaged_logs.json")
 }
 
 // The count of writes decides where a fault strikes.
