@@ -30,3 +30,23 @@ func TestAckEndsAtItsCutOrItsDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestAcksAreLateOnlyBetweenTheirDelayAndTheirTimeout(t *testing.T) {
+	c, _ := newInstantCluster(3, 2)
+	n, start := c.nodes[c.ids[0]], c.now
+	n.waitForState(1, &wire.Summary{Version: 1 << 40}, func(bool) {}) // No cut will have it.
+	for _, step := range []struct {
+		elapsed, roundTrip time.Duration
+		isLate             bool
+	}{
+		{maxCutInterval, 0, false}, {time.Second, 0, true}, {time.Second, 200 * time.Millisecond, false},
+		{ackTimeout + time.Second, 0, false},
+	} {
+		for c.now < start+step.elapsed {
+			c.runTick()
+		}
+		if n.HasLateAcks(step.roundTrip) != step.isLate {
+			t.Errorf("HasLateAcks(%s) is %t after %s", step.roundTrip, !step.isLate, step.elapsed)
+		}
+	}
+}
