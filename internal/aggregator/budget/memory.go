@@ -77,20 +77,30 @@ func keepHeapHeadroom(oldPercent int) {
 const minEarlyCollectionInterval = 2 * time.Second
 
 // CollectEarly runs the garbage collector if isNeeded is set, or the heap has used a third of its headroom. Calling it
-// while no store is releasing leaves the rest to the next storm, which then needs no collection.
+// while no store is releasing leaves the rest to the next storm, which then seldom needs a collection.
 // The collector takes a quarter of the processors, which with the spare ones would be half of the cores.
 // See journal/decisions/storm-tail.md.
-func CollectEarly(isNeeded bool) {
+func CollectEarly(isNeeded bool) { collectAfter(1.0/3, isNeeded) }
+
+// CollectLate runs the garbage collector if the runtime is about to. The runtime would take the spare processors too,
+// and make the pages that allocate assist it.
+func CollectLate() {
+	if os.Getenv("LATE") != "" {
+		collectAfter(0.7, false)
+	}
+}
+
+func collectAfter(headroomShare float64, isNeeded bool) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"},
 	}
 	metrics.Read(samples)
 	live, used, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-	third := min(goal-min(goal, live), heapHeadroomBytes) / 3
+	allowedBytes := uint64(headroomShare * float64(min(goal-min(goal, live), heapHeadroomBytes)))
 	if !isNeeded {
 		var statistics debug.GCStats
 		debug.ReadGCStats(&statistics)
-		isNeeded = used >= live+third && time.Since(statistics.LastGC) > minEarlyCollectionInterval
+		isNeeded = used >= live+allowedBytes && time.Since(statistics.LastGC) > minEarlyCollectionInterval
 	}
 	if isNeeded {
 		cores.RunWithoutSpareProcessors(runtime.GC)
