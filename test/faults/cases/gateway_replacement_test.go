@@ -131,11 +131,18 @@ func TestRestartFromACopyOfARunningGatewayIsAGap(t *testing.T) {
 	s.requireDay(0, "exact")
 }
 
+// The gateway is killed before its claim, and after it. A kill during the claim can skip an epoch, as a copy does.
 func TestMoveOfAStoppedGatewayIsNoGap(t *testing.T) {
 	f, s := startTradingStore(t, getTime(1, 12))
 	f.requireNoError(s.Stop())
 	f.replaceDisk(s.Node, f.copyDirectory(s.DataDirectory))
+	s.Link.Cut()
 	f.requireNoError(s.Restart(f.ctx))
+	s.tradeUntil(getTime(1, 13))
+	s.Kill()
+	s.Link.Restore()
+	f.requireNoError(s.Restart(f.ctx))
+	s.waitUntilAcked()
 	s.tradeUntil(getTime(1, 15))
 	s.Kill()
 	f.requireNoError(s.Restart(f.ctx))
