@@ -2,6 +2,7 @@ package stormbench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -38,7 +39,8 @@ func (d *Driver) learnVersionLists(ctx context.Context) error {
 	defer cancel()
 	chainQuery := []client.Query{d.Model.BuildReferenceQuery(workload.Probe, 0).Query}
 	for range roundCount * len(d.Model.Catalog.Aggregators) {
-		if _, err := d.sender.analyst.QueryBatch(ctx, chainQuery, nil); err != nil && !isOverloaded(err) {
+		_, err := d.sender.analyst.QueryBatch(ctx, chainQuery, nil)
+		if refusal, isRefusal := errors.AsType[*client.Error](err); err != nil && (!isRefusal || !refusal.IsTemporary()) {
 			return fmt.Errorf("read the version lists: %w", err)
 		}
 	}
