@@ -53,6 +53,18 @@ func TestReportBeforeTheFirstCommitListsNoAdoptedDays(t *testing.T) {
 	}
 }
 
+func TestReportWaitsForTheCommitOfTheAdoptionAfterItsBarrierTimesOut(t *testing.T) {
+	f := newRestartedFixture(t)
+	f.sendFencedDays(100, 100)
+	for range barrierTimeout/maintenanceInterval + 1 {
+		f.receiveReply("b", []*wire.Entry{{Version: 1}})
+		f.advanceTime(maintenanceInterval)
+	}
+	f.receiveConflicts("b", 1, f)
+	f.advanceTime(maintenanceInterval)
+	f.requireListedDays(t, 100, 100)
+}
+
 func TestReportAtAReplicaThatMissedTheAdoptionListsNoAdoptedDays(t *testing.T) {
 	current, lagging := newRepairFixture(t, 1), newRepairFixture(t, 1)
 	current.reportFencedDays(4, 5)
