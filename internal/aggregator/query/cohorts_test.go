@@ -330,6 +330,36 @@ func TestCohortsPatchAnEditBetweenTwoFrames(t *testing.T) {
 	assertEqual(t, g.checkPage(0, []model.Query{byStore, query}, nil), 1)
 }
 
+func TestCohortsFollowAChangeOfAStoresHoursWithinDays(t *testing.T) {
+	t.Parallel()
+	g := newCohortGenerator(t, 2, nil)
+	g.refreshCohorts(0)
+	for code, daysAhead := range []cell.Day{30, 4, 3, 4} {
+		g.changeCatalog(func(c *chain.Catalog) {
+			rules := c.Stores[code].Calendar
+			later := rules[len(rules)-1]
+			later.From, later.TimeZone = g.last+daysAhead, "Pacific/Honolulu"
+			if daysAhead >= 4 { // The earlier days have cells.
+				later.StartHour = (later.StartHour + code) % 6
+			}
+			c.Stores[code].Calendar = append(slices.Clone(rules), later)
+		})
+		g.advanceStore(chain.StoreCode(code), []cell.Day{g.last - 7, g.last})
+		assertEqual(t, g.refreshCohorts(0), cohort.NoLoad)
+		g.requireCohortPages("a change of hours")
+		g.checkLastWeek()
+	}
+}
+
+// checkLastWeek compares several groupings of the last week with the reference, which shares no code with the owners.
+func (g *generator) checkLastWeek() {
+	for _, groupBy := range [][]string{{"category"}, {"day", "department"}, {"hour"}, {"region"}, nil} {
+		g.checkQuery(&model.Query{
+			From: (g.last - 6).String(), To: g.last.String(), CompareDays: 7, GroupBy: groupBy, Bounds: true,
+		})
+	}
+}
+
 // The cohorts still have the sums of such a store.
 func TestCohortsLeaveOutAStoreWithoutItsEntry(t *testing.T) {
 	t.Parallel()
