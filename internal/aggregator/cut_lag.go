@@ -68,13 +68,7 @@ func (m *lagMeter) getLatency() time.Duration {
 	return max(lag, m.getFadedPeak())
 }
 
-// getCutRoundTrip is cut.Config.GetRoundTrip. Every replica publishes a cut, and its frame takes a few times as long, so
-// the local latency tells a sealer with much to do from a faulty one.
-func (n *Node) getCutRoundTrip() time.Duration {
-	return n.core.GetLongestRoundTrip() + 2*n.cutHost.lag.getLatency()
-}
-
 // areCutsBehind runs under Node.mutex.
 func (n *Node) areCutsBehind() bool {
-	return n.cutHost.lag.getLag() > maxCutWorkLag || n.cuts.HasLateAcks(n.core.GetLongestRoundTrip())
+	return n.cutHost.lag.getLag() > maxCutWorkLag || n.cuts.HasLateAcks()
 }

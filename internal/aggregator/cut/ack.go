@@ -15,11 +15,17 @@ const ackTimeout = 3 * time.Second
 // lateAckDelay, plus four round trips, is twice the wait of an ack whose commit has just missed a cut.
 const lateAckDelay = 2 * maxCutInterval
 
-// HasLateAcks reports whether the cuts of any shard have fallen behind its commits.
-func (n *Node) HasLateAcks(roundTrip time.Duration) bool {
-	lateDeadline := n.GetTime() + ackTimeout - lateAckDelay - 4*roundTrip
+// HasLateAcks reports whether the cuts of any shard advance, but have fallen behind its commits. Fewer commits would not
+// help a shard whose cuts have stopped.
+func (n *Node) HasLateAcks() bool {
+	now := n.GetTime()
+	lateDeadline := now + ackTimeout - lateAckDelay - 4*n.GetRoundTrip()
 	return slices.ContainsFunc(n.shards, func(sh *shard) bool {
-		return sh.replica != nil && len(sh.replica.acks.waits) > 0 && sh.replica.acks.waits[0].deadline < lateDeadline
+		if sh.replica == nil {
+			return false
+		}
+		q := &sh.replica.acks
+		return len(q.waits) > 0 && q.waits[0].deadline < lateDeadline && now < q.lastCutAt+ackTimeout
 	})
 }
 
@@ -31,6 +37,8 @@ type ackQueue struct {
 	// checkedCount counts the first waits, which the cut checkedID does not end.
 	checkedCount int
 	checkedID    ID
+	// lastCutAt is when checkedID changed.
+	lastCutAt time.Duration
 }
 
 type ackWait struct {
@@ -47,6 +55,9 @@ func (c *Cut) hasState(store chain.StoreCode, pushed *wire.Summary) bool {
 
 // takeFinished removes the waits that confirmed or the time ends, and returns their calls.
 func (q *ackQueue) takeFinished(confirmed *Cut, now time.Duration) (calls []func()) {
+	if confirmed.ID != q.checkedID {
+		q.lastCutAt = now
+	}
 	if confirmed.ID != q.checkedID || len(q.waits) > 0 && now >= q.waits[0].deadline {
 		q.checkedID, q.checkedCount = confirmed.ID, 0
 	}

@@ -31,22 +31,25 @@ func TestAckEndsAtItsCutOrItsDeadline(t *testing.T) {
 	}
 }
 
-func TestAcksAreLateOnlyBetweenTheirDelayAndTheirTimeout(t *testing.T) {
+func TestAcksAreLateOnlyWhileTheCutsOfTheirShardAdvance(t *testing.T) {
 	c, _ := newInstantCluster(3, 2)
-	n, start := c.nodes[c.ids[0]], c.now
-	n.waitForState(1, &wire.Summary{Version: 1 << 40}, func(bool) {}) // No cut will have it.
-	for _, step := range []struct {
-		elapsed, roundTrip time.Duration
-		isLate             bool
-	}{
-		{maxCutInterval, 0, false}, {time.Second, 0, true}, {time.Second, 200 * time.Millisecond, false},
-		{ackTimeout + time.Second, 0, false},
-	} {
-		for c.now < start+step.elapsed {
+	n := c.nodes[c.ids[0]]
+	checkAfter := func(duration time.Duration, isLate bool) {
+		t.Helper()
+		for end := c.now + duration; c.now < end; {
 			c.runTick()
 		}
-		if n.HasLateAcks(step.roundTrip) != step.isLate {
-			t.Errorf("HasLateAcks(%s) is %t after %s", step.roundTrip, !step.isLate, step.elapsed)
+		if n.HasLateAcks() != isLate {
+			t.Errorf("HasLateAcks is %t at %s", !isLate, c.now)
 		}
 	}
+	waitForever := func() { n.waitForState(1, &wire.Summary{Version: 1 << 40}, func(bool) {}) }
+	waitForever()
+	checkAfter(maxCutInterval, false)
+	checkAfter(lateAckDelay, true)
+	checkAfter(ackTimeout, false)
+	waitForever()
+	checkAfter(2*lateAckDelay, false)
+	n.WaitForBarrier(1, func(bool) {}) // That causes a cut.
+	checkAfter(maxCutInterval, true)
 }

@@ -58,9 +58,11 @@ type Config struct {
 	Replica Replica
 	// MaxStagedBytes bounds the frames that wait for each shard.
 	MaxStagedBytes int
-	// GetTime reads a monotonic clock, and GetRoundTrip estimates the longest one to another node, with the work that a
-	// cut takes there. Only timeouts depend on them.
+	// GetTime reads a monotonic clock, and GetRoundTrip estimates the longest one to another node. Only timeouts depend on
+	// them.
 	GetTime, GetRoundTrip func() time.Duration
+	// GetWorkLatency, which may be nil, returns how long this node's recent publications and frames have taken.
+	GetWorkLatency func() time.Duration
 	// GetRandom returns a number that no node has used, and not 0.
 	GetRandom func() uint64
 }

@@ -204,7 +204,7 @@ func (r *shardReplica) publishEarlyStates() {
 func (r *shardReplica) hasFreshOffer(index int, now time.Duration) bool {
 	offer := r.view.statuses[index].Offer
 	return index != r.selfIndex && offer != nil && offer.ID != r.confirmed.ID && offer.Covers(r.confirmed.ID) &&
-		now < r.offers[index].seenAt+offerTimeout+2*r.node.GetRoundTrip() && r.node.isResponsive(r.view.replicaIDs[index])
+		now < r.offers[index].seenAt+r.node.getOfferTimeout() && r.node.isResponsive(r.view.replicaIDs[index])
 }
 
 // findIncumbent returns the index of a responsive candidate, or else of the confirmed cut's sealer, or -1.

@@ -10,13 +10,24 @@ const (
 	maxBurstCount                  = 4
 	// takeoverTimeout, plus a round trip, is how long a replica leaves a cut to each one that ranks before it.
 	takeoverTimeout = 60 * time.Millisecond
-	// offerTimeout, plus two round trips, is how long another replica's offer keeps this one from sealing.
+	// offerTimeout is the least time for which another replica's offer keeps this one from sealing.
 	offerTimeout = 250 * time.Millisecond
 	// candidacyBackoff follows a takeover from the preferred sealer, so a faulty one seldom delays an ack.
 	candidacyBackoff = 10 * time.Second
 	// starvationTimeout is when a replica stops deferring to the offers of a sealer that keeps omitting its states.
 	starvationTimeout = time.Second
 )
+
+// getOfferTimeout allows for the size of the recent cuts. Every replica publishes a cut, and its frame takes a few times
+// as long, so this node's latency tells a sealer with much to do from a faulty one. A takeover would repeat that work.
+func (n *Node) getOfferTimeout() time.Duration {
+	const frameFactor, maxWorkDelay = 4, 2 * offerTimeout // A read can be waiting for the takeover.
+	timeout := offerTimeout + 2*n.GetRoundTrip()
+	if n.GetWorkLatency != nil {
+		timeout += min(frameFactor*n.GetWorkLatency(), maxWorkDelay)
+	}
+	return timeout
+}
 
 // timer measures how long a condition has held.
 type timer struct {
