@@ -109,3 +109,10 @@ A claim covers the time at which a lane confirmed a line, and not the line's dat
 | Extend the window as a downtime does, for a lag of up to 12 hours, and then the gap | Chosen. Downtimes are already saved and mirrored, so no format changes. |
 
 A till's outbox counts only while its last batch had no claim. Otherwise each till that is switched off after midnight would delay the close. A sale that such a till appends later, with an earlier date, is a late sale.
+
+| `store-failover` with 200 faults, on a loaded machine | Confirmed | Lost or doubled | Exact answers | Wrong | Days posted late | Baskets posted late |
+|---|---|---|---|---|---|---|
+| Seed 1 | 197,014 | 0 | 4,579 | 0 | 2 | 0 |
+| Seed 2 | 196,468 | 0 | 4,038 | 0 | 2 | 1 |
+
+I did not trace these postings, which are flagged. Uploads are up to 6 hours late, as long as the window, and a till's wait of 0.87 s is 26 simulated minutes, so one can reach its relay after the window.
