@@ -314,6 +314,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [A test suite that passes on any machine and at any hour](decisions/test-suite.md)
 - [The fault checker's doubts profile](decisions/fault-checker-doubts.md)
 - [The doubts profile in long runs](decisions/fault-checker-operator.md)
+- [Checking the readers under faults](decisions/fault-checker-pages.md)
 - [Reruns of the failing seeds and flaky tests of 0.5.0](decisions/reruns-of-failing-seeds.md)
 - [Second reading of the tests that changed for 0.6.0](decisions/second-reading-of-tests-for-0.6.0.md)
 - [Second reading of the later test changes for 0.6.0](decisions/second-reading-of-later-tests-for-0.6.0.md)
