@@ -2,6 +2,8 @@ package query
 
 import (
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,14 +29,27 @@ func executeWithin(c *testCluster, query *model.Query, freeBytes int) (allocated
 	return int(after.TotalAlloc - before.TotalAlloc), err
 }
 
+// executeRepeatedly returns the least allocations of several runs of executeWithin. A run allocates more if it has to
+// refill the pools, as after a collection or on another processor, or if another goroutine allocates meanwhile.
+func executeRepeatedly(c *testCluster, query *model.Query, freeBytes int) (minBytes int, err error) {
+	const runCount = 8
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	allocatedBytes := make([]int, runCount)
+	for index := range allocatedBytes {
+		allocatedBytes[index], err = executeWithin(c, query, freeBytes)
+	}
+	return slices.Min(allocatedBytes), err
+}
+
 // requireEarlyRefusal requires query to succeed with enough memory. With only freeBytes, which is at most the size of
 // its largest allocations, it must be refused for good before it makes them.
 func requireEarlyRefusal(t *testing.T, c *testCluster, query *model.Query, freeBytes int) {
 	t.Helper()
 	c.execute(0, query) // It fills the caches.
-	fullBytes, err := executeWithin(c, query, budget.MaxBytes/2)
+	fullBytes, err := executeRepeatedly(c, query, budget.MaxBytes/2)
 	assertEqual(t, err, nil)
-	refusedBytes, err := executeWithin(c, query, freeBytes)
+	refusedBytes, err := executeRepeatedly(c, query, freeBytes)
 	if refusal.GetCode(err) != refusal.TooManyRows || refusedBytes > fullBytes-freeBytes/2 {
 		t.Errorf("the error is %v after %d of %d KiB of allocations, expected an earlier too_many_rows",
 			err, refusedBytes>>10, fullBytes>>10)
