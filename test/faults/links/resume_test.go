@@ -181,7 +181,13 @@ func TestRepairResumes(t *testing.T) {
 		sentBytes := remoteLink.farBytes.Swap(0)
 		time.Sleep(2 * duration)
 		f.Logf("the idle link carries %d bytes a second", remoteLink.farBytes.Load()/int64(2*duration/time.Second))
-		f.checkOverhead(sentBytes-remoteLink.farBytes.Load(), measureColumnBytes(source), duration)
+		// The saturated link carries an unknown part of the idle traffic, so the repair's own bytes have two bounds.
+		idleBytes, dataBytes := remoteLink.farBytes.Load()/2, float64(measureColumnBytes(source))
+		minRatio, maxRatio := float64(sentBytes-2*idleBytes)/dataBytes, float64(sentBytes-idleBytes)/dataBytes
+		f.Logf("%.0f bytes of data took %s, and %.2f to %.2f times as many", dataBytes, duration, minRatio, maxRatio)
+		if maxRatio < 1 || minRatio >= 1.5 {
+			f.Error("expected a ratio of at least 1, and under 1.5")
+		}
 		if duration < 2*profile.uptime {
 			f.Errorf("the repair took %s, too short to span two resets", duration)
 		}
