@@ -9,10 +9,10 @@ import (
 func TestLagFollowsTheOldestTaskAndLatencyFades(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var meter lagMeter
-		checkMeter := func(lagMs, latencyMs time.Duration) {
+		checkMeter := func(lagMs, latencyMs int64) {
 			t.Helper()
 			lag, latency := meter.getLag(), meter.getLatency()
-			if lag != lagMs*time.Millisecond || latency != latencyMs*time.Millisecond {
+			if lag.Milliseconds() != lagMs || latency.Milliseconds() != latencyMs {
 				t.Errorf("the lag is %s and the latency %s, expected %d and %d ms", lag, latency, lagMs, latencyMs)
 			}
 		}

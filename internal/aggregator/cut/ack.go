@@ -15,8 +15,8 @@ const ackTimeout = 3 * time.Second
 // lateAckDelay, plus four round trips, is twice the wait of an ack whose commit has just missed a cut.
 const lateAckDelay = 2 * maxCutInterval
 
-// HasLateAcks reports whether the cuts of any shard advance, but have fallen behind its commits. Fewer commits would not
-// help a shard whose cuts have stopped.
+// HasLateAcks reports whether the cuts of any shard advance, but have fallen behind its commits. Fewer commits would
+// not help a shard whose cuts have stopped.
 func (n *Node) HasLateAcks() bool {
 	now := n.GetTime()
 	lateDeadline := now + ackTimeout - lateAckDelay - 4*n.GetRoundTrip()

@@ -18,8 +18,8 @@ const (
 	starvationTimeout = time.Second
 )
 
-// getOfferTimeout allows for the size of the recent cuts. Every replica publishes a cut, and its frame takes a few times
-// as long, so this node's latency tells a sealer with much to do from a faulty one. A takeover would repeat that work.
+// getOfferTimeout allows for the size of the recent cuts. Every replica publishes a cut, and its frame takes a few
+// times as long, so this node's latency tells a busy sealer from a faulty one. A takeover would repeat that work.
 func (n *Node) getOfferTimeout() time.Duration {
 	const frameFactor, maxWorkDelay = 4, 2 * offerTimeout // A read can be waiting for the takeover.
 	timeout := offerTimeout + 2*n.GetRoundTrip()
