@@ -36,6 +36,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [No bound for an unknown amount](decisions/bounds-of-unknown-amounts.md)
 - [Columns from the scan to the reply](decisions/columnar-path.md)
 - [The store image, and rankings by exact keys](decisions/store-image.md)
+- [The storm with readers: where the time goes](decisions/readers-storm.md)
 - [Backlogs wait for their cuts](decisions/cut-back-pressure.md)
 - [Increases over an earlier list of versions](decisions/version-bases.md)
 - [Hedging in the analyst client](decisions/client-hedging.md)

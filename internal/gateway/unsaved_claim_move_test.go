@@ -25,3 +25,15 @@ func TestMoveFromADiskThatRefusesAnEmptyFileIsNoGap(t *testing.T) {
 	s.syncAfterClaims(1)
 	s.requireGaps("")
 }
+
+// The aggregators have granted an epoch that the directory never learned of, as if its original had used it.
+func TestMoveAfterAKillDuringAClaimIsNoGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, "gateway_replaced") {
+		return
+	}
+	s := newStoppedCopy(t)
+	s.requireNoError(s.tryOpen())
+	s.startOnFileCopy(s.disk.CopyFiles())
+	s.syncAfterClaims(1)
+	s.requireGaps("")
+}

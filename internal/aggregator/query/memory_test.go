@@ -37,7 +37,11 @@ func executeRepeatedly(c *testCluster, query *model.Query, freeBytes int) (minBy
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	allocatedBytes := make([]int, runCount)
 	for index := range allocatedBytes {
+		previous := err
 		allocatedBytes[index], err = executeWithin(c, query, freeBytes)
+		if index > 0 && (err == nil) != (previous == nil) {
+			c.t.Errorf("run %d has the error %v, and the one before it %v", index, err, previous)
+		}
 	}
 	return slices.Min(allocatedBytes), err
 }
