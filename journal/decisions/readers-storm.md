@@ -7,7 +7,7 @@ The limits are those of [0.6.0's table](corrected-benchmark.md#the-table). Times
 
 ## The steps
 
-Each row is one run. Several changes landed between two rows, so **no row is the gain of one change.** Their own entries have what was measured apart.
+Each figure is one run. Several changes landed between two rows, so **no row is the gain of one change.** Their own entries have what was measured apart.
 
 | Commit | New in it | Pages a second | Page p99 | Refused | Visible p99, s | Drain, s | CPU time a page |
 |---|---|---|---|---|---|---|---|
@@ -19,6 +19,7 @@ Each row is one run. Several changes landed between two rows, so **no row is the
 | 065e8aaa | Frames stay encoded, and omit tomorrow's offsets | 2,020 | 98 | 0 | 4.7 | 6.0 | 6.3 |
 | df9f6e16 | The sealers of a group's shards are spread | 2,020 | 59 | 0 | 3.8 | 5.1 | 6.4 |
 | | | 2,153 | 85, 100.4, 82 | 0 | 3.9, 4.0, 3.9 | 6.7, 6.4, 5.3 | 6.4, 6.4, 6.2 |
+| eb27f80a | [Backlogs wait for their cuts](cut-back-pressure.md) | 2,020 | 86, 68, 62 | 0 | 3.9, 4.0, 3.8 | 5.6, 4.8, 5.1 | 6.1, 5.8, 6.1 |
 
 ## The table
 

@@ -66,7 +66,7 @@ We landed that combination without having run it. The next table has its first r
 ## Where the time goes
 
 These are all runs of f861c9f7, on one idle machine of 32 cores. Every answer's versions and totals were checked, and one in 100 in full; none was wrong or refused.
-The limits and the method are those of [0.6.0's table](corrected-benchmark.md#the-table). [Performance](../../docs/internals/performance.md) has the runs of 0.6.0 between them.
+The limits and the method are those of [0.6.0's table](corrected-benchmark.md#the-table). The runs of 0.6.0 between those at 761 had a p99 of 80, 159 and 378, with 86 refused in the last, on a busier host.
 
 | Pages a second | 761 | 967 | 1,093 |
 |---|---|---|---|
